@@ -82,7 +82,7 @@ type controller struct {
 	rate, floor, ceiling float64
 	// knownRate is the result of the first of a run of decreases for losses, or zero. The others may have answered a passing burst.
 	knownRate float64
-	// carriedRate is the recent peak of the sustained spending that the rate did not limit and that no shortage followed. Losses
+	// carriedRate is the recent peak of the spending that the rate did not limit and that no shortage followed. Losses
 	// below it may have had another cause, so the rate returns to it when they have passed. The return resets it to zero.
 	carriedRate float64
 	// hasGrown is set if the rate has grown since the last decrease.
@@ -149,11 +149,12 @@ func (c *controller) observeMeasurement(measured measurement) {
 
 // recordSpending replaces the oldest of recentRates, whose losses would have shown by now.
 func (c *controller) recordSpending(spentRate float64) {
+	oldestRate := &c.recentRates[c.countSinceDecrease%settlingCount]
 	c.carriedRate *= carriedRateDecay
-	if sustainedRate := slices.Min(c.recentRates[:]); c.countSinceShortage > settlingCount && sustainedRate < probingShare*c.rate {
-		c.carriedRate = max(c.carriedRate, sustainedRate)
+	if c.countSinceShortage > settlingCount && *oldestRate < probingShare*c.rate {
+		c.carriedRate = max(c.carriedRate, *oldestRate)
 	}
-	c.recentRates[c.countSinceDecrease%settlingCount] = spentRate
+	*oldestRate = spentRate
 }
 
 func extendSeries(count int, isContinued bool) int {
