@@ -206,6 +206,9 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 		l.isSynchronized.Store(true)
 	}
 	for _, output := range batch.Outputs {
+		if attachment := output.GetAttachment(); attachment.GetIsEarly() {
+			l.takeover.markUnchanged(attachment.RoomId)
+		}
 		if open := e.findSession(output.Session); open != nil {
 			open.applyOutput(output)
 		}

@@ -67,6 +67,18 @@ func (t *takeover) markAllPending() {
 	}
 }
 
+// markUnchanged follows the seal of a batch with an early answer in a room. The core has had no removal in that room since the
+// edge's replica, so the seal holds for it as for an adopted room, and the device may get a snapshot (P3).
+func (t *takeover) markUnchanged(roomID string) {
+	r := t.link.edge.findRoom(roomID)
+	_, isPending := t.pendingRooms[r]
+	if _, isStale := t.staleRooms[r]; isPending && !isStale {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.pendingSince = clock.Time(r.edge.rostersSealedAt.Load())
+	}
+}
+
 func (t *takeover) finishRoom(r *room) {
 	delete(t.pendingRooms, r)
 	delete(t.staleRooms, r)

@@ -14,7 +14,7 @@ import (
 // simulateSlowAdoption runs test on a server whose next leader adopts no room in the background for 8 s.
 func simulateSlowAdoption(t *testing.T, test func(*nodeFixture)) {
 	simulateNodesWith(t, Options{AdoptionDelay: 8 * time.Second}, func(f *nodeFixture) {
-		time.Sleep(5 * time.Second) // A leader defers no room if it inherits a grace period.
+		time.Sleep(limits.GracePeriod + limits.LossCredit - limits.ResumeGrace) // A leader defers no room if it inherits a grace period.
 		test(f)
 	})
 }
@@ -98,5 +98,21 @@ func TestJoinDoesNotWaitForTheBackgroundAdoptionOfAPeer(t *testing.T) {
 		joiner := f.startDevice(deviceOptions{nodeIndex: 2, id: "joiner"})
 		f.waitUntil(2*time.Second, joiner.verifyResumed)
 		f.waitUntil(time.Second, verifyDevices(append(members, joiner)...))
+	})
+}
+
+// The edge's replica of the room is older than any from which it writes a snapshot, until the early answer confirms it.
+func TestLateResumeGetsItsRosterInADeferredRoom(t *testing.T) {
+	simulateSlowAdoption(t, func(f *nodeFixture) {
+		resuming := f.devices[0]
+		for _, node := range f.nodes {
+			f.Network.Cut(resuming.hostName, node.Name)
+		}
+		f.nodes[0].CutPower()
+		time.Sleep(limits.RosterFreshness)
+		f.Network.HealAll()
+		f.waitUntil(2500*time.Millisecond, resuming.verifyResumed)
+		f.waitUntil(3*time.Second, verifyDevices(f.devices...))
+		f.requireSameMembership(f.devices...)
 	})
 }

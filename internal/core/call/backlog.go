@@ -30,7 +30,7 @@ const (
 // since createdAt. Until AdoptionDeadline, an adoption's backlog is expected to end by itself, and shedding would only make some joins wait several times.
 func (m *Machine) ObserveInputDelay(edge *Edge, createdAt clock.Time) {
 	isAdopting := m.options.Deferred.Count() > 0 && m.now.Sub(m.options.StartedAt) < AdoptionDeadline
-	if edge.inputDelay = m.now.Sub(createdAt); edge.inputDelay < maxInputDelay || isAdopting {
+	if m.now.Sub(createdAt) < maxInputDelay || isAdopting {
 		edge.lateSince = 0
 	} else {
 		edge.lateSince = cmp.Or(edge.lateSince, m.now)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // oneDeferredRoom implements DeferredRooms and LeaseReplica for the room of a transcript.
@@ -35,20 +36,33 @@ func startTakeover(t *testing.T) (*transcript, *oneDeferredRoom) {
 	return s, deferred
 }
 
-func TestResumeAdoptsItsRoomOnlyInATimelyQueue(t *testing.T) {
-	for delay, isAdopted := range map[time.Duration]bool{0: true, maxAdoptingInputDelay: false} {
-		s, deferred := startTakeover(t)
-		s.ObserveInputDelay(s.edge, s.now.Add(-delay))
-		s.sendJoin(11, 1, true)
-		if deferred.isAdopted != isAdopted {
-			t.Fatalf("after an input delay of %v, isAdopted is %t", delay, deferred.isAdopted)
-		}
-		deferred.Adopt(roomID)
-		s.executeEffects()
-		s.expectLines("to 1: detached", "to 1: closed", "to 11: attached")
-	}
+func TestResumeWithoutAnEarlyAnswerAdoptsItsRoomInALateQueue(t *testing.T) {
+	s, _ := startTakeover(t)
+	s.ObserveInputDelay(s.edge, s.now.Add(-maxInputDelay))
+	s.sendJoin(11, 1, true)
+	s.expectLines("to 1: detached", "to 1: closed", "to 11: attached")
 }
 
+// unchangedRoom is a oneDeferredRoom that the edge has unchanged, with a running lease.
+type unchangedRoom struct{ *oneDeferredRoom }
+
+func (unchangedRoom) Classify(string, *pb.BatchPosition) RoomStatus         { return RoomUnchanged }
+func (unchangedRoom) CountRemoteEntries(string) int                         { return 0 }
+func (unchangedRoom) FindEntry(string, event.MembershipID) (event.ID, bool) { return event.ID{}, true }
+func (r unchangedRoom) FindKeepAlive(event.MembershipID) (clock.Time, bool) {
+	return r.machine.now, true
+}
+
+func TestResumeIsAnsweredEarlyForAsLongAsItsRoomIsDeferred(t *testing.T) {
+	s, deferred := startTakeover(t)
+	s.options.Deferred, s.options.LeaseReplica = unchangedRoom{deferred}, unchangedRoom{deferred}
+	s.edge.digests = &pb.RosterDigests{Sums: map[string]uint64{roomID: 0}}
+	s.SetTime(s.now.Add(AdoptionDeadline))
+	s.sendJoin(11, 1, true)
+	if s.expectLines("to 11: attached"); deferred.isAdopted {
+		t.Error("the resume has adopted its room")
+	}
+}
 func TestJoinsAreNotShedBeforeTheAdoptionDeadline(t *testing.T) {
 	s, _ := startTakeover(t)
 	startedAt := s.now

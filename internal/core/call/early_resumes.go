@@ -12,25 +12,18 @@ import (
 // in a deferred room that its edge has unchanged is answered at once, from the stored entry and the inherited lease. Its Join
 // then waits for the room, and is decided like an edge's resume: a refusal closes the connection.
 
-// maxEarlyAnswerDelay is the time after the takeover's start for which that holds. P3: the edge's replica is then too old for a snapshot.
-const maxEarlyAnswerDelay = limits.RosterFreshness / 2
-
-// maxAdoptingInputDelay is the wait of an edge's inputs from which a resume without an early answer leaves its room to the background.
-// An adoption costs as much as ten resumes, and every join behind it would wait for that.
-const maxAdoptingInputDelay = 250 * time.Millisecond
-
 // deferJoin reports whether j waits for the adoption of its room, which must be deferred. Otherwise it has the room adopted.
+// No resume waits without an answer: its edge admits no join meanwhile, and its device dials again.
 func deferJoin(m *Machine, j *Join) bool {
 	s, roomID := j.session, j.Message.RoomId
-	switch eventID, isEarly := findEarlyAnswer(m, j); {
-	case isEarly:
-		s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: &pb.Attachment{RoomId: roomID, MembershipId: j.ID[:], RequestId: j.requestID, IsEarly: true}}})
-		m.acknowledge(s, j.requestID, eventID[:], false)
-		j.requestID = 0
-	case !j.Message.IsResume || m.options.LeaseReplica == nil || s.edge.inputDelay < maxAdoptingInputDelay:
+	eventID, isEarly := findEarlyAnswer(m, j)
+	if !isEarly {
 		m.options.Deferred.Adopt(roomID)
 		return false
 	}
+	s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: &pb.Attachment{RoomId: roomID, MembershipId: j.ID[:], RequestId: j.requestID, IsEarly: true}}})
+	m.acknowledge(s, j.requestID, eventID[:], false)
+	j.requestID = 0
 	m.extendInheritedLease(j.ID, s.keepAliveAt, m.options.LeaseReplica)
 	m.setState(j, joinDeferred)
 	return true
@@ -40,7 +33,7 @@ func findEarlyAnswer(m *Machine, j *Join) (eventID event.ID, isEarly bool) {
 	s, roomID := j.session, j.Message.RoomId
 	_, isReplicated := s.edge.digests.GetSums()[roomID]
 	if !j.Message.IsResume || j.isFromEdge() || !isReplicated || m.options.LeaseReplica == nil || !m.recovery.IsServing() ||
-		m.now.Sub(m.options.StartedAt) > maxEarlyAnswerDelay || m.options.Deferred.Classify(roomID, s.edge.digests.Position) != RoomUnchanged {
+		m.options.Deferred.Classify(roomID, s.edge.digests.Position) != RoomUnchanged {
 		return eventID, false
 	}
 	// A lease that may fire before the adoption needs the full decision.

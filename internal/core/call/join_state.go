@@ -25,7 +25,7 @@ const (
 	joinParked
 	// joinRetained will get no answer, or has been refused. Its keep-alives still count if recovery returns its membership (P6).
 	joinRetained
-	// joinDeferred is a resume, perhaps answered early, that waits for the adoption of its room (early_resumes.go).
+	// joinDeferred is a resume that was answered early, and waits for the adoption of its room (early_resumes.go).
 	joinDeferred
 	// joinBootstrapping waits for HandleBootstrap.
 	joinBootstrapping

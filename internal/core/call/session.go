@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,8 +33,6 @@ type Edge struct {
 	// servesOnlyDevices is that of EdgeBatch. ownLeases then has the changed leases of its devices.
 	servesOnlyDevices bool
 	ownLeases         []*pb.Lease
-	// inputDelay is how long the edge's current batch has waited.
-	inputDelay time.Duration
 	// lateSince is zero unless the edge's inputs have been late since then, and isBacklogged is set if that is too long (backlog.go).
 	lateSince    clock.Time
 	isBacklogged bool
