@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 	// urgentLeaseAge is the age of an inherited lease from which its room is adopted first, since a lease fires only in an
 	// adopted room. P2 leaves the other rooms 15 s.
 	urgentLeaseAge = limits.MaxSilence / 2
+	// urgentRenewalAge is the same for another server's renewal, since its entries expire only in an adopted room.
+	urgentRenewalAge = limits.EntryTTL - limits.MaxSilence/2
 	// adoptionScheduleStart is the time after a takeover's start from which the adoption aims at call.AdoptionDeadline.
 	adoptionScheduleStart = 1500 * time.Millisecond
 )
@@ -119,14 +123,10 @@ func (e *Engine) completeTakeover() {
 			_ = e.waitForSignal(context.Background(), changed) // The next stage reports a stop.
 		}
 	}
-	hasUrgentLease := func(entry *event.Event) bool {
-		keepAliveAt, isKnown := e.options.LeaseReplica.FindKeepAlive(entry.MembershipID)
-		return isKnown && e.options.Clock.Now().Sub(keepAliveAt) >= urgentLeaseAge
-	}
 	rooms := listDeferredRooms(e)
 	var urgentRooms []preload.Room
 	for _, room := range rooms {
-		if slices.ContainsFunc(room.Stored.LiveEntries, hasUrgentLease) {
+		if e.hasUrgentEntry(room) {
 			urgentRooms = append(urgentRooms, room)
 		}
 	}
@@ -141,6 +141,21 @@ func (e *Engine) completeTakeover() {
 	if e.adoptRooms(rooms) == nil && !e.hasStopped() {
 		e.options.Logger.Info("all rooms have been adopted", "duration", e.options.Clock.Now().Sub(e.options.StartedAt).Round(time.Millisecond), e.options.Metrics.describeLaneDurations())
 	}
+}
+
+// hasUrgentEntry reports whether a member of a deferred room may be due for its removal before the background reaches it (P2).
+// It needs no iteration.
+func (e *Engine) hasUrgentEntry(room preload.Room) bool {
+	now, published := e.options.Clock.Now(), sync.OnceValue(func() *pb.RoomUpdate { return e.options.GetPublishedRoom(room.ID) })
+	return slices.ContainsFunc(room.Stored.LiveEntries, func(entry *event.Event) bool {
+		if entry.Stream.Origin != e.options.ServerName {
+			return slices.ContainsFunc(published().GetOrigins(), func(origin *pb.RoomOrigin) bool {
+				return origin.ServerName == entry.Stream.Origin && now.Sub(clock.Time(origin.RenewedAtUs)) >= urgentRenewalAge
+			})
+		}
+		keepAliveAt, isKnown := e.options.LeaseReplica.FindKeepAlive(entry.MembershipID)
+		return isKnown && now.Sub(keepAliveAt) >= urgentLeaseAge
+	})
 }
 
 // awaitLoads waits for the present loads until ctx ends. It fails only if the engine has stopped.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -114,5 +115,21 @@ func TestLateResumeGetsItsRosterInADeferredRoom(t *testing.T) {
 		f.waitUntil(2500*time.Millisecond, resuming.verifyResumed)
 		f.waitUntil(3*time.Second, verifyDevices(f.devices...))
 		f.requireSameMembership(f.devices...)
+	})
+}
+
+// P2: an entry expires only in an adopted room.
+func TestEntryOfALostServerExpiresInTimeInADeferredRoom(t *testing.T) {
+	simulateSlowAdoption(t, func(f *nodeFixture) {
+		f.devices[0].hangUp() // No device is on the leader, so no resume needs the room.
+		f.Servers[serverB].CutPower()
+		time.Sleep(limits.EntryTTL - 3*time.Second)
+		f.nodes[0].CutPower()
+		f.waitUntil(4*time.Second, func() error {
+			if slices.Contains(f.devices[1].listRoster(), "b") {
+				return errors.New("the roster of a1 still lists b")
+			}
+			return nil
+		})
 	})
 }
