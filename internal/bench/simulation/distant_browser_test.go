@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net"
 	"net/http"
 	"regexp"
@@ -132,6 +133,25 @@ func TestThrottledBrowserKeepsItsMembershipThroughALongOutage(t *testing.T) {
 		if _, leaveCounts := f.countCallEvents(); leaveCounts["silent"] != 1 {
 			f.Errorf("the silent device has %d leaves, expected 1", leaveCounts["silent"])
 		}
+	})
+}
+
+// P5: the wait for throttled browsers reserves no packets for the devices that a long outage has lost.
+func TestJoinAfterALongOutageWaitsOnlyForTheGracePeriod(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		f.limitPacketBudget(200)
+		b, lost := f.join(serverB, "b"), make([]*device, 20)
+		for index := range lost {
+			lost[index] = f.startDevice(deviceOptions{id: fmt.Sprint("lost", index), isListener: true}).waitJoined()
+		}
+		f.Servers[serverA].CutPower()
+		for _, closed := range lost {
+			closed.Close()
+		}
+		time.Sleep(95 * time.Second)
+		f.requireNoError(f.Servers[serverA].Start())
+		time.Sleep(limits.ResumeGrace)
+		f.waitUntil(10*time.Second, f.verifyCall(f.startDevice(deviceOptions{id: "joiner"}), b))
 	})
 }
 

@@ -132,6 +132,9 @@ func (m *Machine) TakeBatches(position *pb.BatchPosition, listRenewals func(isCo
 	for edge := range m.edges {
 		// It is rounded up, because a single absent device may dial any edge.
 		absentCount := (m.CountAbsentMemberships() + len(m.edges) - 1) / len(m.edges)
+		if m.now >= m.recovery.GetGraceEndTime() {
+			absentCount = min(absentCount, 1) // P5: a storm of resumes would have extended the period, so joins wait for none.
+		}
 		deviceCount := min(len(edge.sessions)+max(unconnectedCount, 0)/len(m.edges), m.CountMemberships()) + 1
 		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(deviceCount), AbsentCount: uint32(absentCount), HasDeferredRooms: m.options.Deferred.Count() > 0}
 		batch.AcceptsDormantSessions = m.options.LeaseReplica != nil && m.now >= m.recovery.GetGraceEndTime()
