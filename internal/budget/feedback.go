@@ -147,11 +147,12 @@ func (c *controller) observeMeasurement(measured measurement) {
 	}
 }
 
-// recordSpending replaces the oldest of recentRates, whose losses would have shown by now.
+// recordSpending replaces the oldest of recentRates, whose losses would have shown by now. It proves no capacity soon after
+// a start or a shortage, when most packets are those of handshakes, whose losses no sample shows.
 func (c *controller) recordSpending(spentRate float64) {
 	oldestRate := &c.recentRates[c.countSinceDecrease%settlingCount]
 	c.carriedRate *= carriedRateDecay
-	if c.countSinceShortage > settlingCount && *oldestRate < probingShare*c.rate {
+	if c.countSinceShortage > minQuietCount && *oldestRate < probingShare*c.rate {
 		c.carriedRate = max(c.carriedRate, *oldestRate)
 	}
 	*oldestRate = spentRate

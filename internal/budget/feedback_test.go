@@ -123,3 +123,15 @@ func TestFormerLoadIsTriedOnlyOnceAfterTheCapacityHasFallen(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstSoonAfterAStartProvesNoCapacity(t *testing.T) {
+	const capacity = 1500
+	c := newController(0)
+	playHost(&c, 2*capacity, maxRate, 2*time.Second) // Its losses are not sampled.
+	playHost(&c, 2*capacity, capacity, time.Second)
+	for range 2 * settlingCount {
+		if playHost(&c, 2*capacity, capacity, measurementInterval); c.rate > capacity {
+			t.Fatalf("the rate is %.0f within 1 s of the losses, expected at most %d", c.rate, capacity)
+		}
+	}
+}
