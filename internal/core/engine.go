@@ -173,6 +173,7 @@ func New(options Options) (*Engine, error) {
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
 		GetSigningKey: options.GetSigningKey, Directory: options.Directory, GetQueuedSize: e.getQueuedSize,
+		IsBehind:        func() bool { return e.calls.IsOverloaded() || e.rooms.Deferred.Count() > 0 },
 		ServerStartedAt: e.recovery.GetStartTime(), CreatedAt: options.Clock.Now(),
 	})
 	rules, err := options.Store.ListAccessRules()

@@ -25,6 +25,8 @@ type Options struct {
 	Directory     Directory
 	// GetQueuedSize returns the bytes that wait on the events lane of a peer's link.
 	GetQueuedSize func(*Peer) int
+	// IsBehind reports whether this server has more work than it can do in time.
+	IsBehind func() bool
 }
 
 // Directory knows the servers of the federation. An active one is listed and not revoked.

@@ -72,3 +72,15 @@ func TestLeaveInALargeCallFollowsTheSkippedRenewal(t *testing.T) {
 		}
 	}
 }
+
+func TestServerThatIsBehindAsksOnlyForTheRenewalsOfUnlinkedPeers(t *testing.T) {
+	s := newTranscript(t, "a", "b", "c")
+	s.HandleLinkDown(s.EnsurePeer("c"))
+	s.SetTime(s.now.Add(2 * outageThreshold))
+	for isBehind, expected := range map[bool][]string{false: {"b", "c"}, true: {"c"}} {
+		s.options.IsBehind = func() bool { return isBehind }
+		if names := slices.Sorted(slices.Values(s.listUnreachableOrigins())); !slices.Equal(names, expected) {
+			t.Errorf("with isBehind %t, the unreachable origins are %v, expected %v", isBehind, names, expected)
+		}
+	}
+}

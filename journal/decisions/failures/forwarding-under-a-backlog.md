@@ -22,3 +22,13 @@ a summary. It was 70% of the event loop in the first 8 s. A forwarded renewal al
 In `national`, each join of a new leader scanned every peer's offers for a moderator's control events: 2.2 of its loop's 6.1 s. It now skips the peers without a moderator.
 Whole summaries of the call of 100 servers took 13% of the small servers' CPU time, so a room of over 32 streams compares only those that have changed. Neither gain was measured afterwards.
 Announcements of bootstraps that waited for the failed server took 17% of their loops, in one store read each. That is unchanged.
+
+## The request itself
+
+Those changes made a forwarded renewal cheaper, and left the request. In the next run of `national`, the largest server read its links 11 to 20 s late from its failover until the burst ended 110 s later.
+It listed all 119 peers as unreachable, so each sent a summary of every room with a third server every 2 s. Ninety seconds after the failover, summaries were 1.4 of its loop's 6.9 s and joins 0.6.
+They also filled every peer's turn of 2 ms, which starved the few peers that had real traffic.
+
+A server that sheds joins or is adopting its rooms now lists only the peers to which it has no link. The late renewals of the others are in its own queues.
+
+Listing only unlinked peers at all times would be simpler, but a peer that is starting has a link and sends no renewal. Listing none while most peers are late misses the case in which only the largest are.
