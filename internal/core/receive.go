@@ -39,7 +39,7 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 		return err
 	}
 	return inbound.HandleFrames(inbound.Options{
-		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: from.quota, Stopped: e.stopped, FindRoomID: e.findRoomID,
+		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: from.quota, Stopped: e.stopped, Store: e.options.Store,
 		ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt, WaitForDowntime: func() { waitForDowntime(e.loop.ElapsedClock, e.options.Clock) },
 		Apply: func(inputs []inbound.Input) (int, time.Duration, error) {
 			return e.submitGroup(task{lane: peerLane, needsCommit: true}, len(inputs), func(index int) error { return from.applyInput(inputs[index]) })
@@ -73,9 +73,9 @@ func (from *sender) applyInput(input inbound.Input) error {
 		}
 	case *pb.ReplicationMessage_Offer:
 		from.engine.replication.HandleOffer(from.Peer, body.Offer)
-	case *pb.ReplicationMessage_RoomListRequest:
-		if from.engine.recovery.HasReplayed() {
-			from.engine.resync.ServePage(from.Peer, body.RoomListRequest)
+	case inbound.RoomListAnswer:
+		if from.engine.loop.CheckStore(body.StoreError); from.hasReplayed {
+			from.engine.replication.SendToPeer(from.Peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_RoomListPage{RoomListPage: body.Page}})
 		}
 	case *pb.ReplicationMessage_RoomListPage:
 		from.engine.resync.HandlePage(from.Peer, body.RoomListPage)
@@ -102,12 +102,6 @@ func (p *peer) handleRenewal(renewal *pb.Renewal, kind replication.RenewalKind, 
 	p.renewalLag = p.engine.loop.Now.Sub(dating.ConvertTime(clock.Time(renewal.AsOfUs)))
 	p.engine.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(p.renewalLag.Seconds())
 	return p.engine.replication.HandleRenewal(p.Peer, renewal, kind, dating)
-}
-
-// findRoomID needs no iteration. It misses only a room whose first write is in the open batch, of which no other server has been told.
-func (e *Engine) findRoomID(hash store.RoomHash) (roomID string, _ error) {
-	err := e.options.Store.RunRead(func() (err error) { roomID, err = e.options.Store.FindRoomID(hash); return err })
-	return roomID, err
 }
 
 // applyOrEnqueue puts the input for a loading room in the room's queue, since waiting would delay the peer's other rooms.

@@ -59,15 +59,20 @@ func (g *Graph) HasServer(name string) bool { return g.joinedCounts[name] > 0 }
 
 // HasModerator reports whether a user of the server, joined or not, has the level to kick, to ban, or to
 // change the join rule or the power levels.
-func (g *Graph) HasModerator(name string) bool {
+func (g *Graph) HasModerator(name string) bool { return g.NewModeratorFilter()(name) }
+
+// NewModeratorFilter returns HasModerator for the present state. It reads the power levels once.
+func (g *Graph) NewModeratorFilter() func(serverName string) bool {
 	levels := readAllLevels(g)
 	required := min(levels.getKickLevel(), levels.getBanLevel(), levels.getEventLevel(TypeJoinRules), levels.getEventLevel(TypePowerLevels))
-	for userID, level := range levels.content.Users {
-		if level >= required && event.GetServerName(userID) == name {
-			return true
+	return func(serverName string) bool {
+		for userID, level := range levels.content.Users {
+			if level >= required && event.GetServerName(userID) == serverName {
+				return true
+			}
 		}
+		return levels.content.GetUsersDefault() >= required
 	}
-	return levels.content.GetUsersDefault() >= required
 }
 
 // WasAdmitted reports whether a user of the server ever joined or declined an invite, by an event that its parents authorise.

@@ -26,7 +26,13 @@ type Summary struct {
 	WatermarksByOrigin map[string][]stream.Watermark
 }
 
-// Announcement has the results of Options.FindRoomID for the announced Hash.
+// RoomListAnswer has the results of resync.ReadPage for a RoomListRequest.
+type RoomListAnswer struct {
+	Page       *pb.RoomListPage
+	StoreError error
+}
+
+// Announcement has the results of store.Store.FindRoomID for the announced Hash.
 type Announcement struct {
 	Hash       []byte
 	RoomID     string

@@ -37,7 +37,7 @@ func (r *receiver) handleMessage(message *pb.ReplicationMessage) error {
 	case *pb.ReplicationMessage_Offer:
 		err = validateRoomHash(body.Offer.RoomHash)
 	case *pb.ReplicationMessage_RoomListRequest:
-		err = resync.ValidateCursor(body.RoomListRequest.FirstRoomHash)
+		return r.handleRoomListRequest(body.RoomListRequest)
 	case *pb.ReplicationMessage_RoomListPage:
 		err = resync.ValidatePage(body.RoomListPage)
 	case *pb.ReplicationMessage_ErasureRequest:
@@ -60,8 +60,27 @@ func (r *receiver) handleAnnouncement(hash []byte) error {
 	if err := validateRoomHash(hash); err != nil {
 		return err
 	}
-	roomID, err := r.FindRoomID(store.RoomHash(hash))
-	return r.addInput(Announcement{Hash: hash, RoomID: roomID, StoreError: err})
+	announcement := Announcement{Hash: hash}
+	announcement.StoreError = r.Store.RunRead(func() (err error) {
+		announcement.RoomID, err = r.Store.FindRoomID(store.RoomHash(hash))
+		return err
+	})
+	return r.addInput(announcement)
+}
+
+// roomListPageWork is the units of Quota that take as long as resync.ReadPage.
+const roomListPageWork = 256
+
+func (r *receiver) handleRoomListRequest(request *pb.RoomListRequest) error {
+	if err := cmp.Or(resync.ValidateCursor(request.FirstRoomHash), r.waitForQuota(roomListPageWork)); err != nil {
+		return err
+	}
+	var answer RoomListAnswer
+	answer.StoreError = r.Store.RunRead(func() (err error) {
+		answer.Page, err = resync.ReadPage(r.Store, r.PeerName, request)
+		return err
+	})
+	return r.addRequest(answer)
 }
 
 func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {

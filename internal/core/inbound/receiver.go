@@ -39,8 +39,8 @@ type Options struct {
 	ReceivedAt   clock.Time
 	// WaitForDowntime precedes each reading of ElapsedClock. It may block.
 	WaitForDowntime func()
-	// FindRoomID is that of the store.
-	FindRoomID func(store.RoomHash) (string, error)
+	// Store is read for the requests that concern no loaded room. That misses only the open batch, of which no server has been told.
+	Store *store.Store
 	// Apply has the core apply a prefix of inputs, up to the first error. duration is how long that occupied the core.
 	Apply func(inputs []Input) (appliedCount int, duration time.Duration, err error)
 	// Stopped is closed when the core has stopped.

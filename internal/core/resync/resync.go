@@ -133,7 +133,7 @@ func (t *Table) RecordLoss() {
 // RecordStart begins the comparison with every peer. A rollback, or a hung disk before a restart or a failover, leaves
 // no evidence if it lost only other servers' events.
 func (t *Table) RecordStart() {
-	if rooms, _ := t.readDigests(nil, 1); len(rooms) == 0 {
+	if len(t.findFirstDigest(nil)) == 0 {
 		return
 	}
 	for _, name := range t.listPeers() {
@@ -276,7 +276,7 @@ func (t *Table) HandlePage(p *replication.Peer, page *pb.RoomListPage) {
 			continue
 		}
 		hash := store.HashRoomID(listed.RoomId)
-		if stored, _ := t.readDigests(hash[:], 1); len(stored) == 0 || stored[0].Room != hash || !bytes.Equal(stored[0].Digest[:], listed.Digest) {
+		if stored := t.findFirstDigest(hash[:]); len(stored) == 0 || stored[0].Room != hash || !bytes.Equal(stored[0].Digest[:], listed.Digest) {
 			j.queue = append(j.queue, listed.RoomId)
 		}
 	}

@@ -134,9 +134,14 @@ func (b *Backlog) hasUnfinishedBacklog() bool {
 }
 
 // lacksModeratorEvents reports whether a server with a moderator has named control events that are missing, on any link.
+// It reads the offers of those servers only: a room of n servers can have 2n² of them, and each join asks twice.
 func (b *Backlog) lacksModeratorEvents() bool {
+	if !slices.ContainsFunc(b.ListRemoteOrigins(), (*replication.Origin).HasOffers) {
+		return false
+	}
+	hasModerator := b.GetState().NewModeratorFilter()
 	return slices.ContainsFunc(b.ListRemoteOrigins(), func(remote *replication.Origin) bool {
-		return remote.HasOffers() && remote.HasUnfetchedControlEvents() && b.HasModerator(remote.Peer.Name)
+		return remote.HasOffers() && hasModerator(remote.Peer.Name) && !b.IsRevoked(remote.Peer.Name) && remote.HasUnfetchedControlEvents()
 	})
 }
 

@@ -25,7 +25,13 @@ func (r *Room) GetReplication() *replication.Room {
 // roomHistory implements replication.History.
 type roomHistory struct{ *Room }
 
+// HasEvent reads no row for a live entry. A server with a backlog gets most of those twice: by a fetch, and then by their push.
 func (h roomHistory) HasEvent(candidate *event.Event) bool {
+	if writer := h.FindOrigin(candidate.Stream.Origin); writer != nil {
+		if live := writer.Entries.Find(candidate.MembershipID); live != nil && live.EventID == candidate.ID {
+			return true
+		}
+	}
 	isStored, err := h.table.GetStore().HasEvent(h.Hash, candidate)
 	h.table.CheckStore(err)
 	return isStored

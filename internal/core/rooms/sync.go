@@ -50,7 +50,8 @@ func (r *Room) RequireOperation(operation roomsync.Operation, request roomsync.R
 // StartSync begins each of reasons whose completion condition does not hold already.
 func (r *Room) StartSync(reasons ...roomsync.Reason) {
 	for _, reason := range reasons {
-		if (roomFacts{r}).GetProgress(reason) != roomsync.Complete {
+		// Only a Backlog can begin again while it is pending. Each summary calls this, and a condition may read every offer.
+		if (reason == roomsync.Backlog || !r.sync.IsPending(reason)) && (roomFacts{r}).GetProgress(reason) != roomsync.Complete {
 			r.sync.Start(reason, r.table.Now)
 			r.markTimed()
 		}
