@@ -20,6 +20,8 @@ const (
 	maxDormantLeaseAge = limits.MaxHandoverAge - time.Second
 	// The background resumes 500 sessions a second. All edges do so at once, while the joins of the failover catch up.
 	resumeGroupSize, resumeInterval = 10, 20 * time.Millisecond
+	// It waits while the group that began resumeWindowSize sessions ago has no answer, so that it adds little to a backlog of the core.
+	resumeWindowSize = 10 * resumeGroupSize
 )
 
 var errDisplaced = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to another connection")
@@ -55,23 +57,34 @@ func (d *dormantSessions) observeBatch(batch *pb.CoreBatch) {
 	case !batch.HasDeferredRooms && !d.isResuming.Swap(true):
 		sessions := d.link.edge.listSessions()
 		slices.Reverse(sessions) // Only the newest memberships can still compete with another Join of their devices.
-		d.scheduleResumes(sessions, 0)
+		d.scheduleResumes(sessions, 0, 0)
 	}
 }
 
-func (d *dormantSessions) scheduleResumes(sessions []*session, delay time.Duration) {
+// scheduleResumes continues after the first resumedCount of sessions.
+func (d *dormantSessions) scheduleResumes(sessions []*session, resumedCount int, delay time.Duration) {
 	e := d.link.edge
 	clock.AfterFunc(e.options.Clock, delay, func() {
 		if e.link.Load() != d.link {
 			return
 		}
-		count := min(len(sessions), resumeGroupSize)
-		if resumeSessions(sessions[:count]); count < len(sessions) {
-			d.scheduleResumes(sessions[count:], resumeInterval)
+		if resumedCount < resumeWindowSize || slices.ContainsFunc(sessions[resumedCount-resumeWindowSize:][:resumeGroupSize], (*session).hasNoPendingResume) {
+			group := sessions[resumedCount:min(resumedCount+resumeGroupSize, len(sessions))]
+			resumeSessions(group)
+			resumedCount += len(group)
+		}
+		if resumedCount < len(sessions) {
+			d.scheduleResumes(sessions, resumedCount, resumeInterval)
 		} else {
 			d.isAllowed.Store(false)
 		}
 	})
+}
+
+func (s *session) hasNoPendingResume() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.isReattaching || s.isClosed
 }
 
 // resumeRemovedMembers precedes update, so that the core tells those devices why their memberships have ended. With isComplete,
