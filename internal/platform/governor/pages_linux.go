@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// hugeHeapSize covers a server with 18,000 devices. The heap beyond it has ordinary pages.
-	hugeHeapSize = 1 << 30
+	// hugeHeapSize covers the leader of 100,000 devices, which has 1 GiB of live objects. The heap beyond it has ordinary pages.
+	hugeHeapSize = 4 << 30
 	// hugeChunkSize bounds what becomes resident if the runtime clears a chunk, as it does where one overlaps used memory.
 	hugeChunkSize = 4 << 20
 )

@@ -20,7 +20,7 @@ func TestHugePagesAreAdvisedWithoutBecomingResident(t *testing.T) {
 	}
 	var usage syscall.Rusage
 	err = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	const maxResidentKiB = hugeHeapSize / 4 >> 10
+	const maxResidentKiB = 256 << 10
 	if err != nil || usage.Maxrss > maxResidentKiB {
 		t.Errorf("%d KiB were resident (error %v), expected at most %d", usage.Maxrss, err, maxResidentKiB)
 	}
