@@ -15,6 +15,7 @@ import (
 const peerBootInterval = time.Second
 
 func (r *run) loadPeerBoots(s *server) error {
+	r.linkClosed = make(chan struct{}, 1)
 	encoded, err := store.ReadPeerBoots(r.store)
 	if err == nil {
 		r.peerBoots, err = elapsed.NewPeerBoots(s.elapsedSource, encoded, s.Clock.Now())
@@ -23,8 +24,9 @@ func (r *run) loadPeerBoots(s *server) error {
 }
 
 // savePeerBoots keeps the measurements in the store, so that a peer learns its downtime although this server restarts meanwhile.
+// It stores that of a closed link at once, since the same outage may reach this server next.
 func (r *run) savePeerBoots(ctx context.Context, s *server) {
-	for clock.WaitForTick(ctx, s.Clock, peerBootInterval) == nil {
+	for now := s.Clock.Now(); clock.WaitForSignal(ctx, s.Clock, r.linkClosed, clock.GetNextTick(now, peerBootInterval).Sub(now)) == nil; now = s.Clock.Now() {
 		r.network.MeasurePeerBoots()
 		if encoded := r.peerBoots.TakeChanges(); encoded != nil {
 			batch := r.store.NewBatch()

@@ -43,6 +43,8 @@ type run struct {
 	mirror       *mirror.Mirror
 	elapsedClock *elapsed.Clock
 	peerBoots    *elapsed.PeerBoots
+	// linkClosed wakes savePeerBoots.
+	linkClosed chan struct{}
 	// loaded is closed once engine is set, or the load has failed.
 	loaded chan struct{}
 	// leadership is nil for a server of one node.
@@ -416,6 +418,7 @@ func (r *run) HandleLinkUp(link federation.Link) {
 
 // HandleLinkDown implements federation.Handler.
 func (r *run) HandleLinkDown(link federation.Link) {
+	clock.RaiseSignal(r.linkClosed)
 	if !r.awaitEngine() {
 		return
 	}
