@@ -29,6 +29,8 @@ type Peer struct {
 	ledger                          roster.Ledger
 	// detachedAt is when an outage detached all of origins. It is zero once a renewal has applied to them.
 	detachedAt clock.Time
+	// heardAt is when a renewal last advanced ConfirmedAt. That has happened at least every outageThreshold since heardSince.
+	heardAt, heardSince clock.Time
 	// nextExpiryAt is the earliest time of the next scan of detached.
 	nextExpiryAt clock.Time
 	// publishedConfirmedAt is the ConfirmedAt that the edges have.

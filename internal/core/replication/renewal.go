@@ -18,7 +18,7 @@ const (
 	// outageThreshold is the age of a server's last renewal from which it counts as unreachable: the
 	// renewal interval, a round trip of up to 1 s, and some slack.
 	outageThreshold = 2500 * time.Millisecond
-	// expirySpacingPerRoom keeps the scans of a peer's detached rooms, which in a failover are all, below 1% of the event loop.
+	// expirySpacingPerRoom keeps the scans of all peers' detached rooms, which in a failover are all, below 1% of the event loop.
 	expirySpacingPerRoom = 100 * time.Microsecond
 	// confirmationPushGap is the jump of a confirmation that is pushed to devices. After a smaller
 	// one, the next keep-alive reply comes before the device's view is stale.
@@ -181,7 +181,12 @@ func (m *Machine) RenewOwnEntries(kind RenewalKind) { m.creditRenewal(m.self, ki
 // creditRenewal applies a renewal to every room that the peer's renewals cover. Those rooms share the peer's
 // times, so it visits only the rooms that changed or were detached since the previous renewal.
 func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Time) {
-	p.ConfirmedAt = max(p.ConfirmedAt, confirmedAt)
+	if confirmedAt > p.ConfirmedAt {
+		if m.now.Sub(p.heardAt) > outageThreshold {
+			p.heardSince = m.now
+		}
+		p.ConfirmedAt, p.heardAt = confirmedAt, m.now
+	}
 	if kind == FullRenewal {
 		p.RenewedAt = p.ConfirmedAt
 	}
@@ -241,8 +246,14 @@ func (m *Machine) detachOrigin(o *Origin) {
 	}
 }
 
+// hasSteadyLag reports whether the renewals of p keep arriving and can still admit entries, however late they are. Its rooms
+// then stay attached. That does not apply soon after an outage or a stall, when an attached room counts as caught up (P3).
+func (m *Machine) hasSteadyLag(p *Peer) bool {
+	return m.now.Sub(p.heardAt) <= outageThreshold && m.now.Sub(p.heardSince) > limits.ConvergenceTimeout && m.now.Sub(p.ConfirmedAt) <= limits.RosterFreshness
+}
+
 func (m *Machine) detachSilentPeer(p *Peer) {
-	if m.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAt == 0 {
+	if m.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAt == 0 && !m.hasSteadyLag(p) {
 		p.detachedAt = m.now
 		for o := range p.origins {
 			m.detachOrigin(o)
@@ -254,11 +265,15 @@ func (m *Machine) detachSilentPeer(p *Peer) {
 // ExpireOrigins detaches the rooms of servers whose renewals have stopped, and hides the entries
 // whose TTL has ended. Local entries never expire: their leases end them.
 func (m *Machine) ExpireOrigins() {
+	detachedCount := 0
+	for _, p := range m.peers {
+		detachedCount += len(p.detached)
+	}
 	for _, p := range m.peers {
 		if m.detachSilentPeer(p); m.now < p.nextExpiryAt {
 			continue
 		}
-		p.hasHiddenAbsentEntry, p.nextExpiryAt = false, m.now.Add(min(time.Duration(len(p.detached))*expirySpacingPerRoom, limits.RenewalInterval))
+		p.hasHiddenAbsentEntry, p.nextExpiryAt = false, m.now.Add(min(time.Duration(max(detachedCount, len(p.detached)))*expirySpacingPerRoom, limits.RenewalInterval))
 		for o := range p.detached {
 			shownCount := o.Entries.CountShown()
 			o.Entries.Expire(m.now)

@@ -84,3 +84,40 @@ func TestServerThatIsBehindAsksOnlyForTheRenewalsOfUnlinkedPeers(t *testing.T) {
 		}
 	}
 }
+
+func TestLastingBacklogOfRenewalsVisitsNoRoom(t *testing.T) {
+	s := newTranscript(t, "a", "b")
+	s.receiveSummary("b", &pb.RoomSummary{IsAnswer: true})
+	s.advanceTime(time.Minute)
+	countVisits := func(age, duration time.Duration) (visitCount int) {
+		for range duration / tickInterval {
+			s.SetTime(s.now.Add(tickInterval))
+			s.ExpireOrigins()
+			s.receiveOldRenewal("b", age)
+			visitCount += len(s.ListDirtyRooms())
+			s.seal()
+		}
+		return visitCount
+	}
+	const age = 3 * time.Second
+	// The waits after an outage rely on an old renewal covering nothing.
+	countVisits(age, limits.ConvergenceTimeout)
+	s.expectCovered("b", false)
+	countVisits(age, 2*limits.RenewalInterval)
+	visitCount := countVisits(age, time.Minute)
+	if confirmedAge := s.now.Sub(s.room.FindOrigin("b").Entries.GetConfirmedAt()); visitCount != 0 || confirmedAge.Round(tickInterval) != age {
+		t.Errorf("a minute of renewals made %d visits and a confirmation of age %v, expected 0 and %v", visitCount, confirmedAge, age)
+	}
+	// These advance the confirmation while its age grows beyond RosterFreshness.
+	for laterAge := age; laterAge <= limits.RosterFreshness; laterAge += tickInterval / 2 {
+		countVisits(laterAge, tickInterval)
+	}
+	s.advanceTime(tickInterval)
+	s.expectCovered("b", false)
+
+	countVisits(0, limits.RenewalInterval)
+	s.expectCovered("b", true)
+	s.advanceTime(outageThreshold + tickInterval)
+	countVisits(outageThreshold+tickInterval/2, tickInterval)
+	s.expectCovered("b", false)
+}
