@@ -1,5 +1,5 @@
 // Package x25519 computes X25519 (RFC 7748) for one private key and many public keys, as a device does when it joins a large call.
-// On a processor with AVX-512 IFMA it computes laneCount results at once. See journal/keys/joiner-cpu-time.md.
+// On a processor with AVX-512 IFMA it computes laneCount results at once. See journal/decisions/keys/joiner-cpu-time.md.
 package x25519
 
 import "github.com/cloudflare/circl/dh/x25519"

@@ -32,3 +32,12 @@ They also filled every peer's turn of 2 ms, which starved the few peers that had
 A server that sheds joins or is adopting its rooms now lists only the peers to which it has no link. The late renewals of the others are in its own queues.
 
 Listing only unlinked peers at all times would be simpler, but a peer that is starting has a link and sends no renewal. Listing none while most peers are late misses the case in which only the largest are.
+
+## The peers' turns, and a steady lag
+
+In a later run of `national`, 1,416 of the 1,418 late keys at the start of the call of 20,000 waited for the largest server, whose own joins took 0.5 s. The bootstraps were not the cause: with free CPU time that start has a p99 of 461 ms.
+The event loop's lanes took turns by task. Each of 119 peers has two short tasks for a message, and by my reading each of those waited for a finalisation and an edge's task of 2 ms. The peers' lane now keeps the loop for as long as the others
+have made it wait, up to 2 ms. In `TestPeersWithShortTasksGetAsMuchTimeAsEdgesWithLongOnes`, 103 tasks of edges preceded the last peer's without that.
+
+At a lag of 2.5 to 5 s, a server also attached and detached all rooms of each peer once a second, and published each. They now stay attached once the peer's renewals have kept arriving for 10 s. The first 10 s keep the old rule,
+because the waits after a stall take an attached room for one that has caught up. Neither change was measured by itself on real processes.

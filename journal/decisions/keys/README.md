@@ -9,6 +9,7 @@
 | [late-frames](late-frames.md) | Replay windows and key retention by time |
 | [bucket-keys](bucket-keys.md) | Bucket keys |
 | [key-replies](key-replies.md) | The members' replies to a joiner |
+| [joiner-cpu-time](joiner-cpu-time.md) | Vectorised key agreements, and a round for a late first key |
 | [leaderless-keys](leaderless-keys.md) | Keys without a leader |
 | [unmuting](unmuting.md) | Unmuting |
 | [livekit-key-provider](livekit-key-provider.md) | Rollcall's keys in LiveKit's own frame format |

@@ -72,3 +72,21 @@ flags. Three survived at first: an old enrolment that replaces a newer one, buck
 - I expected an enrolment to be confirmed by the next rotation. On a large origin some device has always just vanished, and the report waited 9 s for it, so all new buckets there dissolved each time.
   A deferred report now waits at most 6 s. The simulated halls had too few vanishings to show this.
 - I expected fewer bytes to save server CPU. The first run took 0.97 cores, as release 0.3 did. See [delivery-cost](../speed/delivery-cost.md).
+
+## The bytes of a sender in `address`
+
+The target of 35 KB/s is missed: a sender has 62. This is `address` with 4,000 devices, 100 senders and 20 servers, simulated once, without TLS. Five times its 13.2 KB/s is 66.
+
+| Part | Bytes a second | Share |
+| --- | --- | --- |
+| Rotations: enrolments | 4,267 | 32% |
+| Rotations: bucket records, and recipients' handles | 2,231 | 17% |
+| The snapshot and new entries, 87 bytes each | 3,071 | 23% |
+| Keys for joiners, 1.5 for each | 1,711 | 13% |
+| Removals and confirmations | 504 | 4% |
+| Other senders' keys, which do not grow with the call | 433 | 3% |
+| Framing and the rest | 1,027 | 8% |
+
+I found no waste to remove. The floor of 33 KB/s is that of a call that has filled, whereas the scenario's 24,000 joins cost each sender an entry, a key and a first enrolment: about 30 KB/s over the run.
+By calculation, the other enrolments follow from the leaves of 1.4% in each rotation, and from the final drain. The best bucket size would save 4% of them and of the records.
+An enrolment of 28 bytes, which carries only the bucket key, would save about 9% in all, for a new kind of record in both SDKs and the servers. It was not built.

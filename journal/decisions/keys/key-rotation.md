@@ -123,3 +123,19 @@ So the replaced generation stays, as a third one, and becomes current on time. `
 A device whose home server is down cannot distribute a key. If a large call's deadline falls into the
 outage, that sender is muted until it resumes. Rotating to a key that nobody has would turn those withheld
 frames into undecryptable ones and hide the muting from the user, so the ring does not.
+
+## The date of a leave
+
+`leave-storm` took 439,000 to 502,000 deliveries, and 388,000 to 428,000 with release 0.3. I looked for a change of the policy, and the storm's rules had none. A trace of each rotation showed a cliff instead.
+A removal's confirmation was the last renewal before the leave, which is up to 1 s old, and a sender takes the least of all. Its key thus expired about 13.2 s after the first leave, and its deadline of 2.75 to 3.25 s before that fell
+on the storm's last leaves. Each 100 ms by which the renewals are older makes a fifth of the senders rotate twice. I did not trace release 0.3, so which shift made the difference is unknown.
+
+A server now sends, ahead of a leave in a large call, the renewal that its previous finalisation skipped. That is at most a tick old, and no receiver can tell it from a delayed one.
+
+| 1,500 of 2,000 leave in 10 s, 4 s after the fill; three runs in turns on 32 cores | Before | After |
+| --- | --- | --- |
+| Key deliveries, less the fill's 3,998,000. The floor is 249,500 | 249,500; 354,943; 381,556 | 249,500 in each |
+| Leave to lockout, p99 s | 12.8, 12.2, 12.2 | 12.9, 12.8, 12.8 |
+
+I expected calls under churn to rotate a tenth less often too. A fifth of `address` had 0.8% fewer deliveries in the simulation.
+A renewal dated at the leave's own finalisation was rejected: it would vouch for a lease that has just fired. A shorter lead would have taken the time from a link's failover.

@@ -1,5 +1,7 @@
 # The round trips of a cold join
 
+[A later entry](../keys/joiner-cpu-time.md) vectorises the agreements after all.
+
 ## Problem
 
 The hall's p99 is a server's first join, or a join that meets a long round of writes. Both were traced in the simulation, where CPU time is free, with 25 linked servers,

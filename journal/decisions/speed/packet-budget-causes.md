@@ -36,3 +36,25 @@ Grouping by source prefix would cover the first case, except behind a proxy. Not
 
 In a run of `site-loss` on separate machines, the nodes shed 9,500 joins while their resumes waited for the new leader. They logged a shortage of packets, at a rate of 2 million and a pace of zero, and their hints of up to 5 s outlasted the wait.
 Such a node now names the core, and its hints begin at 0.2 s, spaced only by the packets that the retries cost. That run was not repeated with this change alone.
+
+## A passing shortage
+
+One run of `peak` shed 1,136 joins on a machine that had lost most of its CPU time and retransmitted for some seconds. Pauses alone do not do that: a server process that was stopped ten times for 0.35 s never lowered its rate, and its joins took up to 0.6 s.
+Losses do. Each 0.6 s of them lowers the rate below what was delivered, and it then needs 4 to 5 s to grow back to the ordinary load.
+
+The rate now returns to the recent peak of unthrottled spending, once, when 0.5 s have passed without a loss. Two simulated workloads judged the variants. In the first, a server with a call of 200 under churn is held to 60% of its
+packets from 18 to 19.5 s, and a normal join takes 52 ms. The second is the crash of `TestBusyHourAboveThePacketLimitKeepsEveryPromise`, whose limit stays.
+
+| The rate returns to | Last second with a join over 100 ms, three seeds | Busy hours with late keys (P5) |
+| --- | --- | --- |
+| Nothing | 27, 28, 27 | 0 of 80. One failed `P1.not_mirrored` |
+| The least spending of 0.5 s | 20, 23, 22, and joins of 70 to 90 ms for up to 5 s more | Not run |
+| The peak | 20, 21, 20 | **2 of 20** |
+| **The peak, counted only after 5 s without a shortage** | 20, 21, 20 | 0 of 80, with 9% more dropped packets |
+
+The third variant took a restart's burst for carried, because no sample shows the losses of handshakes. In one of the kept variant's three runs, 3 joins were shed during the limit itself.
+Subtracting spurious retransmissions (`tcpi_dsack_dups`) was not built: it would also hide the loss of inbound packets, and no machine at hand could drop packets to compare.
+
+## Really delayed packets
+
+The figures for phones still add their delay above TCP, so they hide slow start. The kernel of the development machine has no `netem` queueing discipline, and the check was not made.
