@@ -51,13 +51,13 @@ func (m *Machine) SendRenewals(kind RenewalKind, logIndex uint64, isOverloaded b
 	}
 	claim := renewalClaim{asOf: m.now, logIndex: logIndex, isOverloaded: isOverloaded}
 	if kind == FullRenewal {
-		m.sendSkippedRenewal()
+		m.skipped.sendPrevious(m)
 		m.skipped.current = claim
 	}
 	if len(recipients) == 0 {
 		return
 	}
-	renewal := m.newRenewal(claim)
+	renewal := claim.newRenewal(m.self)
 	message := &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: renewal}}
 	if kind == PartialRenewal {
 		message.Body = &pb.ReplicationMessage_PartialRenewal{PartialRenewal: renewal}
@@ -86,8 +86,8 @@ type renewalClaim struct {
 	isOverloaded bool
 }
 
-func (m *Machine) newRenewal(claim renewalClaim) *pb.Renewal {
-	return &pb.Renewal{AsOfUs: int64(claim.asOf), Incarnation: m.self.incarnation[:], LogIndex: claim.logIndex, AcceptsPartialRenewals: true, IsOverloaded: claim.isOverloaded}
+func (claim renewalClaim) newRenewal(self *Peer) *pb.Renewal {
+	return &pb.Renewal{AsOfUs: int64(claim.asOf), Incarnation: self.incarnation[:], LogIndex: claim.logIndex, AcceptsPartialRenewals: true, IsOverloaded: claim.isOverloaded}
 }
 
 // skippedRenewals has the full renewals of the previous and the current finalisation, or zero values. Most peers are not sent them.
@@ -97,15 +97,15 @@ type skippedRenewals struct {
 	isNeeded bool
 }
 
-// sendSkippedRenewal puts the renewal of the previous finalisation ahead of all frames of this one, as if a link had delayed it.
+// sendPrevious puts the renewal of the previous finalisation ahead of all frames of this one, as if a link had delayed it.
 // A leaver's keys expire limits.KeyValidity after the last renewal before its leave. A large call uses nearly all of that
 // time to collect leaves, and would lose up to limits.RenewalInterval of it. See journal/decisions/keys/key-rotation.md.
-func (m *Machine) sendSkippedRenewal() {
-	claim := m.skipped.previous
-	if !m.skipped.isNeeded || m.now.Sub(claim.asOf) >= limits.RenewalInterval {
+func (s *skippedRenewals) sendPrevious(m *Machine) {
+	claim := s.previous
+	if !s.isNeeded || m.now.Sub(claim.asOf) >= limits.RenewalInterval {
 		return
 	}
-	frame := EncodeFrame(&pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: m.newRenewal(claim)}})
+	frame := EncodeFrame(&pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: claim.newRenewal(m.self)}})
 	for _, p := range m.busyPeers {
 		if len(p.frames) > 0 && len(p.frames[0]) < frameSplitSize && p.renewalSentAt != 0 && p.renewalSentAt < claim.asOf {
 			p.frames[0], p.renewalSentAt = slices.Concat(frame, p.frames[0]), claim.asOf
@@ -248,12 +248,12 @@ func (m *Machine) detachOrigin(o *Origin) {
 
 // hasSteadyLag reports whether the renewals of p keep arriving and can still admit entries, however late they are. Its rooms
 // then stay attached. That does not apply soon after an outage or a stall, when an attached room counts as caught up (P3).
-func (m *Machine) hasSteadyLag(p *Peer) bool {
-	return m.now.Sub(p.heardAt) <= outageThreshold && m.now.Sub(p.heardSince) > limits.ConvergenceTimeout && m.now.Sub(p.ConfirmedAt) <= limits.RosterFreshness
+func (p *Peer) hasSteadyLag(now clock.Time) bool {
+	return now.Sub(p.heardAt) <= outageThreshold && now.Sub(p.heardSince) > limits.ConvergenceTimeout && now.Sub(p.ConfirmedAt) <= limits.RosterFreshness
 }
 
 func (m *Machine) detachSilentPeer(p *Peer) {
-	if m.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAt == 0 && !m.hasSteadyLag(p) {
+	if m.now.Sub(p.ConfirmedAt) > outageThreshold && p.detachedAt == 0 && !p.hasSteadyLag(m.now) {
 		p.detachedAt = m.now
 		for o := range p.origins {
 			m.detachOrigin(o)
