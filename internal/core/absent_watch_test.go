@@ -13,6 +13,16 @@ import (
 
 // The stream opens after the member's TTL and the first 9 s have ended, so the roster has already hidden it.
 func TestWatchThatOpensInAProlongedGracePeriodReportsTheLeaveOfAnAbsentMember(t *testing.T) {
+	verifyWatchOfAnAbsentMember(t, 2*time.Second)
+}
+
+// The devices' rosters hide the member after the stream has opened, while its device can still resume.
+func TestWatchReportsNoExpiryOfAnAbsentMemberThatItNeverListed(t *testing.T) {
+	verifyWatchOfAnAbsentMember(t, 500*time.Millisecond)
+}
+
+// verifyWatchOfAnAbsentMember opens the stream openDelay after the resumes that prolong the grace period.
+func verifyWatchOfAnAbsentMember(t *testing.T, openDelay time.Duration) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a := f.servers["a"]
 		roomID := a.createRoom()
@@ -30,8 +40,8 @@ func TestWatchThatOpensInAProlongedGracePeriodReportsTheLeaveOfAnAbsentMember(t 
 		for _, device := range devices {
 			device.connect(true)
 		}
-		time.Sleep(2 * time.Second)
-		ctx, cancel := context.WithTimeout(context.Background(), limits.GracePeriod)
+		time.Sleep(openDelay)
+		ctx, cancel := context.WithTimeout(context.Background(), limits.GracePeriod+2*time.Second-openDelay)
 		defer cancel()
 		var isNamed bool
 		var reasons []pb.LeaveReason

@@ -230,6 +230,8 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 	needsUpdates := slices.ContainsFunc(watchers, func(w *watcher) bool { return w.includesUpdates })
 	for _, change := range changes {
 		switch isListed := change.Entry.IsListed(); {
+		case change.LeaveReason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED && !change.IsListingChange:
+			// Only devices were shown this absent member. It is still awaited, until its resume or its leave.
 		case change.IsRemoval(), change.IsListingChange && !isListed:
 			encoded = append(encoded, s.newRosterChange(roomID, change.Entry, cmp.Or(change.LeaveReason, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)))
 		case change.IsListingChange, isListed && needsUpdates:
