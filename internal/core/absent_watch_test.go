@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -57,5 +58,24 @@ func verifyWatchOfAnAbsentMember(t *testing.T, openDelay time.Duration) {
 		if !isNamed || !slices.Equal(reasons, []pb.LeaveReason{pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED}) {
 			f.t.Errorf("the member is named as absent: %t; its changes are %v; expected true and one LEASE_EXPIRED", isNamed, reasons)
 		}
+	})
+}
+
+// The peer's last renewal is old only because the two servers have shared no loaded room since.
+func TestOldRenewalOfAnIdlePeerExpiresNoMember(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a := f.servers["a"]
+		must(f.servers["b"].engine.JoinRoom(f.t.Context(), a.createRoom(), "@remote:b"))
+		roomID := a.createRoom()
+		member := a.join("member", roomID)
+		time.Sleep(2*rooms.IdleTimeout + limits.EntryTTL)
+		a.crash()
+		a.start()
+		time.AfterFunc(2*time.Second, func() { member.connect(true) })
+		time.Sleep(time.Second)
+		if roster, err := a.engine.GetRoster(f.t.Context(), roomID, member.userID); err == nil && len(roster.Entries) != 1 {
+			f.t.Errorf("GetRoster has %d entries, expected the member or an error", len(roster.Entries))
+		}
+		time.Sleep(2 * time.Second)
 	})
 }

@@ -129,7 +129,10 @@ func (m *Machine) chargeWork(p *Peer, eventCount int) {
 func (m *Machine) HandleLinkUp(p *Peer) {
 	p.isLinked, p.linkedAt, p.renewalSentAt, p.signedRenewalSentAt = true, m.now, 0, 0
 	p.linkEpoch++
-	m.returnRenewal(p)
+	// A peer renews only while it shares a loaded room. Without an entry, an old renewal would make its other calls seem expired.
+	if p.HasEntries() {
+		m.returnRenewal(p)
+	}
 	for shared := range p.origins {
 		m.MarkDirty(shared.Room)
 	}

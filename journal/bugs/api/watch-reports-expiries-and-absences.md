@@ -12,3 +12,7 @@ No server's stream added the member after the first of those crashes, so P2 held
 
 **A later report was a bug.** After a disk loss with 2,000 devices, a stream opened 8 s after the start, named about 640 members as absent, and at 9.1 s reported about 530 of them as `ENTRY_EXPIRED`, although they resumed within 5 s.
 The devices' rosters hide an absent member after 9 s, and the stream passed that removal on although it had never listed the member. It now omits such an expiry (`TestWatchReportsNoExpiryOfAnAbsentMemberThatItNeverListed`).
+
+That stream had also opened before the grace period ended. I first took its 8 s for the timeout of a lost join. It was 35 s after the only renewal that the peers had got, since they shared no room.
+They returned that date, so the server took all its entries for expired, and `GetRoster` omitted the unresumed members instead of waiting. A peer now returns a renewal only while it has an entry of that server
+(`TestOldRenewalOfAnIdlePeerExpiresNoMember`). One of release 0.3 still returns any.
