@@ -41,3 +41,4 @@ have made it wait, up to 2 ms. In `TestPeersWithShortTasksGetAsMuchTimeAsEdgesWi
 
 At a lag of 2.5 to 5 s, a server also attached and detached all rooms of each peer once a second, and published each. They now stay attached once the peer's renewals have kept arriving for 10 s. The first 10 s keep the old rule,
 because the waits after a stall take an attached room for one that has caught up. Neither change was measured by itself on real processes.
+The next run had the lanes' change, other fixes and more machines. That call's joins took 1.1 to 1.4 s at p99 in its first seconds, instead of 6 s.
