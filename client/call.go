@@ -83,6 +83,8 @@ type Call struct {
 	connection *connection
 	// isSynchronized is true once connection has answered the Join with a roster, whose handles the ring uses.
 	isSynchronized bool
+	// move is nil unless a MoveRequest is being followed.
+	move *nodeMove
 	// keyCount counts the key records that connection has delivered.
 	keyCount uint64
 	// request is the one Join, Update or Leave in flight.
@@ -339,7 +341,7 @@ func (c *Call) computeState(now clock.Time) State {
 	}
 	_, validUntil := c.membership.ring.GetSenderIndex()
 	state := State{Phase: Joined, IsMuted: c.membership.ring.IsSender() && now >= validUntil}
-	if !isHealthy || !c.isSynchronized {
+	if !isHealthy || !c.isSynchronized && !c.isMoving() {
 		state.Phase, state.Err = Reconnecting, cmp.Or(err, c.lastRefusal)
 	} else if len(c.membership.held) > 0 {
 		state.Phase, state.Err = Reconnecting, errLateFrames

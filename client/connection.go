@@ -42,11 +42,10 @@ var overloadRefusal = &pb.Error{
 // connection is one WebSocket, from its dial on. One goroutine dials it, and then one reads it. Another
 // exists only while there is something to write.
 type connection struct {
-	// acceptsRedirect is set if the call has had no connection before. isRedirected is set when the server has used that.
-	acceptsRedirect bool
-	isRedirected    atomic.Bool
-	owner           *connector
-	ctx             context.Context
+	// isMoveTarget is set if the connection was dialled for a MoveRequest.
+	isMoveTarget bool
+	owner        *connector
+	ctx          context.Context
 	// close ends the dial or the connection, and never blocks.
 	close     context.CancelCauseFunc
 	startedAt clock.Time
@@ -114,7 +113,7 @@ func (c *connection) dial() error {
 		context.AfterFunc(c.ctx, c.closeWebSocket)
 	}
 	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{
-		Token: token, DeviceId: options.DeviceID, AcceptsHeartbeats: true, EnforcesStage: true, AcceptsRedirect: c.acceptsRedirect,
+		Token: token, DeviceId: options.DeviceID, AcceptsHeartbeats: true, EnforcesStage: true,
 	}}})
 	return nil
 }

@@ -95,6 +95,8 @@ type connector struct {
 	// previous is a silent connection that active replaced. It gets keep-alives until active has
 	// been read from, because a device that only stops reading must keep its lease.
 	previous *connection
+	// moveTarget gets keep-alives from its resume until the end of its move.
+	moveTarget *connection
 	// dials are the handshakes in progress, oldest first: at most five, and one for each use of hungDialTimeout.
 	dials []*connection
 	// history has what the call has dialled or lost since a connection last answered.
@@ -168,7 +170,7 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 		c.active.silence.startBackoff(now)
 	}
 	if now >= c.keepAliveAt {
-		for _, open := range [...]*connection{c.active, c.previous} {
+		for _, open := range [...]*connection{c.active, c.previous, c.moveTarget} {
 			if open != nil {
 				open.queueKeepAlive(now)
 				open.flush()
@@ -220,7 +222,6 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	c.cancelSignalWait()
 	urls := c.addresses.ListURLs(c.history...)
 	dialled := &connection{owner: c, serverURL: urls[0], history: c.history, hasAlternative: len(urls) > 1, startedAt: now, replaceableAt: never, echo: clock.NewEcho(now)}
-	dialled.acceptsRedirect = !c.hasConnected
 	c.avoidNode(dialled)
 	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
 	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
@@ -281,6 +282,9 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 	}
 	reached.isReached, reached.ipAddress, reached.hasAlternative = true, ipAddress, reached.hasAlternative || hasAlternative
 	reached.silence.recordInput(c.clock.Now())
+	if reached.isMoveTarget {
+		return
+	}
 	reached.replaceableAt = reached.startedAt.Add(limits.HandshakeSpacing)
 	c.avoidNode(reached)
 	for _, dialled := range c.dials {
@@ -593,9 +597,7 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		if c.ctx.Err() == nil {
 			c.avoidNode(ended)
 		}
-		if ended.isRedirected.Load() {
-			c.dialAt, c.mayHaveLease = now, false
-		} else if len(c.dials) == 0 {
+		if len(c.dials) == 0 {
 			c.dialAt = max(c.dialAt, now.Add(rand.N(firstRedialJitter)))
 		}
 	}

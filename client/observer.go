@@ -15,6 +15,10 @@ type Observer struct {
 	ConnectionUp func()
 	// ConnectionDown runs when that connection is lost, or replaced after it went silent.
 	ConnectionDown func(cause error)
+	// MoveStarted runs before the dial with which the device follows a busy leader's request to move to another node. MoveEnded runs
+	// when that connection has replaced the present one, or was given up. A move causes neither of the two calls above.
+	MoveStarted func()
+	MoveEnded   func(hasMoved bool)
 
 	// LobbyFrameReceived runs for each frame before the join, with its number of key records. The SDK drops those.
 	LobbyFrameReceived func(keyCount int)

@@ -166,21 +166,29 @@ func (c *Call) handleTimer() {
 func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.move != nil && source == c.move.target {
+		c.applyTargetFrame(frame)
+	}
 	if source != c.connection || c.endErr != nil {
 		return
 	}
 	now := c.clock.Now()
 	c.heldFrames.scheduleRetry(c)
 	if err := c.applyFrame(frame, now, dating); err != nil {
-		if _, isRefusal := errors.AsType[*ServerError](err); !isRefusal {
+		_, isRefusal := errors.AsType[*ServerError](err)
+		if !isRefusal {
 			c.membership.forgetVersion()
 		}
+		// The server closes the source of a move once it has accepted the resume, usually before the target's roster arrives.
+		if !isRefusal || !c.switchToTarget() {
+			c.connection, c.isSynchronized = nil, false
+		}
 		source.close(err)
-		c.connection, c.isSynchronized = nil, false
 	} else if own := c.membership; own != nil && len(own.held) > 0 && now.Sub(dating.WrittenAt) > maxFrameAge && dating.WrittenAt >= own.confirmationRequestedAt {
 		own.confirmationRequestedAt = now
 		c.connector.requestKeepAlive(now) // Its answer has the confirmations for the held members.
 	}
+	c.expireMove(now)
 	c.advance(now)
 }
 
@@ -227,11 +235,6 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	case *pb.ServerMessage_RejoinContext:
 		c.rejoinContext = body.RejoinContext
 	case *pb.ServerMessage_Error:
-		if redirect := body.Error.Redirect; redirect != nil && c.connection.acceptsRedirect {
-			c.client.addresses.SetNodeURLs(redirect.NodeUrls)
-			c.client.addresses.SetAnsweringNode(c.connection.serverURL, redirect.OwnNodeUrl)
-			c.connection.isRedirected.Store(true)
-		}
 		return c.applyError(decodeError(body.Error), now)
 	case *pb.ServerMessage_Reply:
 		c.lobby.applyReply(body.Reply, now)
@@ -259,6 +262,8 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	switch body := message.Body.(type) {
 	case *pb.ServerMessage_Delta:
 		return c.applyDelta(body.Delta, now, dating)
+	case *pb.ServerMessage_MoveRequest:
+		c.startMove()
 	case *pb.ServerMessage_StageState:
 		c.applyStageState(body.StageState)
 	case *pb.ServerMessage_DeliveryReport:
@@ -469,16 +474,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 			own.confirmedAt = now
 		}
 		own.isRequested, c.isSynchronized = true, false
-		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
-			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
-			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, AcceptsBuckets: true, AcceptsMessages: c.inbox.onMessage != nil, AcceptsRoomState: true,
-			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, RejoinContext: c.rejoinContext,
-			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs, WriteEpoch: c.writeEpoch,
-			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},
-			PrefersSummary:   c.prefersSummary && (!own.hasSnapshot || own.summaryCount != 0),
-			DepartedPrefixes: own.departedPrefixes, DepartureProofs: own.departureProofs,
-			UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)), LeaseAgeMs: own.encodeLeaseAge(now),
-		}}
+		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: c.buildJoin(now)}
 	case c.update != nil:
 		update := &pb.Update{IsSender: c.update.entry.IsSender, ApplicationData: c.update.entry.ApplicationData, Hand: c.update.hand}
 		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: update}
@@ -492,6 +488,20 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		c.lobby.sendFirstKey(now)
 	}
 	return never
+}
+
+func (c *Call) buildJoin(now clock.Time) *pb.Join {
+	own := c.membership
+	return &pb.Join{
+		RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
+		IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, AcceptsBuckets: true, AcceptsMessages: c.inbox.onMessage != nil, AcceptsRoomState: true,
+		IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, RejoinContext: c.rejoinContext,
+		AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs, WriteEpoch: c.writeEpoch,
+		RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},
+		PrefersSummary:   c.prefersSummary && (!own.hasSnapshot || own.summaryCount != 0),
+		DepartedPrefixes: own.departedPrefixes, DepartureProofs: own.departureProofs,
+		UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)), LeaseAgeMs: own.encodeLeaseAge(now),
+	}
 }
 
 func (m *membership) encodeLeaseAge(now clock.Time) uint32 {

@@ -20,8 +20,6 @@ type Error struct {
 	RetryAfter time.Duration
 	// Denial is nil, or has the details of FORBIDDEN.
 	Denial *pb.Denial
-	// Redirect is nil, or asks a device to dial another node.
-	Redirect *pb.Redirect
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -44,7 +42,7 @@ func (e Error) WithDenial(denial *pb.Denial) *Error {
 
 // Decode is the inverse of Encode.
 func Decode(encoded *pb.Error) *Error {
-	return &Error{Code: encoded.GetCode(), Message: encoded.GetMessage(), RetryAfter: time.Duration(encoded.GetRetryAfterMs()) * time.Millisecond, Denial: encoded.GetDenial(), Redirect: encoded.GetRedirect()}
+	return &Error{Code: encoded.GetCode(), Message: encoded.GetMessage(), RetryAfter: time.Duration(encoded.GetRetryAfterMs()) * time.Millisecond, Denial: encoded.GetDenial()}
 }
 
 // Encode returns the wire form of err. An error that wraps no Error is INTERNAL.
@@ -52,7 +50,6 @@ func Encode(err error) *pb.Error {
 	encoded := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_INTERNAL, Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}
 	if known, ok := errors.AsType[*Error](err); ok {
 		encoded.Code, encoded.RetryAfterMs, encoded.Denial = known.Code, uint32(known.RetryAfter.Milliseconds()), known.Denial
-		encoded.Redirect = known.Redirect
 	}
 	return encoded
 }

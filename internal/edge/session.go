@@ -94,7 +94,7 @@ func (s *session) ensureLink() *Link {
 // being refused. A device that has stopped reading would miss a refusal, and its keep-alives count only once a
 // core has its Join (P6). The caller must hold s.mutex.
 func (s *session) hasTransferableJoin() bool {
-	return s.isJoining && s.outbox == nil && s.edge.options.HasOtherEdges && !s.hasExpiredToken(s.join)
+	return s.isJoining && s.outbox == nil && s.edge.options.HasOtherEdges && !s.hasExpiredToken(s.join) && !s.join.GetJoin().GetIsMove()
 }
 
 // createResume returns the Join that the attached device would have written with its last keep-alive, except for its age_ms.
@@ -252,6 +252,9 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 	link := s.ensureLink()
 	if link == nil && (request.GetJoin() == nil || s.outbox != nil || !s.edge.options.HasOtherEdges) || link != s.attachedLink && s.hasExpiredToken(request) {
 		return errNoCore
+	}
+	if request.GetJoin().GetIsMove() && (link == nil || s.edge.options.Clock.Now().Sub(writtenAt) > maxMoveAge) {
+		return errLateMove
 	}
 	if request.GetJoin() != nil {
 		s.join, s.joinedAt, s.joinArrivedAt, s.keepAliveAt = request, writtenAt, arrivedAt, max(s.keepAliveAt, writtenAt)

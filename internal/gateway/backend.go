@@ -27,6 +27,8 @@ type Session interface {
 	// ContinuesMembership reports whether join is an automatic rejoin of the membership that this connection has, or has just lost
 	// with its lease.
 	ContinuesMembership(join *pb.Join) bool
+	// CanMove reports whether the connection has a membership whose resume on another node costs its call little.
+	CanMove() bool
 	// HandleMessage processes any message but Hello. It takes ownership of message, except that a key
 	// bundle or a key acknowledgement is valid only during the call, and a keep-alive is shared and
 	// read-only. writtenAt is a lower bound of when the device wrote it. The gateway reports an error

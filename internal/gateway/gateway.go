@@ -54,8 +54,8 @@ type Options struct {
 	LacksMembership func(ctx context.Context, userID, deviceID string) (bool, error)
 	// RefuseSupersededWrite returns writeepoch.ErrSuperseded only if no earlier process or leader has executed the write of ctx.
 	RefuseSupersededWrite func(ctx context.Context) error
-	// ShouldRedirect, if set, reports whether a new device should dial another of Nodes.
-	ShouldRedirect func() bool
+	// ShouldMoveDevices, if set, reports whether a device that has just joined should move to another node.
+	ShouldMoveDevices func() bool
 	// InspectDevices describes the devices of a room on this node.
 	InspectDevices func(roomID string) *pb.NodeInspection
 	// IsDeviceListed reports whether a device is in a roster that this node has from the last leader.

@@ -112,6 +112,8 @@ func (sessionHandle) AdmitJoin(_ context.Context, join *pb.Join) error {
 // endedPublicKey names a membership that no rejoin continues.
 const endedPublicKey = "ended"
 
+func (sessionHandle) CanMove() bool { return true }
+
 func (sessionHandle) ContinuesMembership(join *pb.Join) bool {
 	return join.GetIsRejoin() && string(join.GetPreviousPublicKey()) != endedPublicKey
 }

@@ -23,6 +23,9 @@ import (
 // welcomeDelay lets Welcome and the resume mark share a write with the snapshot of a pipelined Join.
 const welcomeDelay = 200 * time.Millisecond
 
+// moveDelay is the time after a first Join from which its device may be asked to move. Its next keep-alive is due after about 4 s.
+const moveDelay = 3 * time.Second
+
 // errClosing ends the reader of a connection that something else began to close.
 var errClosing = errors.New("the connection is closing")
 
@@ -56,6 +59,8 @@ type reader struct {
 	sourceAddress string
 	// nodeURLs is the last result of Nodes.ListURLs that the device was sent.
 	nodeURLs []string
+	// moveDecisionAt is zero unless requestMove has yet to decide about a first Join.
+	moveDecisionAt clock.Time
 }
 
 // serve processes input until there is none or the connection has closed. It delays the other connections of a
@@ -242,6 +247,7 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 		}
 	}
 	r.sendChangedNodeURLs()
+	r.requestMove(now)
 	r.session.FinishFrame()
 	return nil
 }
@@ -255,6 +261,17 @@ func (r *reader) sendChangedNodeURLs() {
 	if urls := r.gateway.options.Nodes.ListURLs(); len(urls) > 0 && !slices.Equal(urls, r.nodeURLs) {
 		r.nodeURLs = urls
 		r.session.Send(&pb.ServerMessage{Body: &pb.ServerMessage_NodeList{NodeList: &pb.NodeList{NodeUrls: urls}}}, NoWrite)
+	}
+}
+
+// requestMove decides once for each first Join, so moves are never more frequent than joins, and a failover causes none.
+func (r *reader) requestMove(now clock.Time) {
+	if r.moveDecisionAt == 0 || now < r.moveDecisionAt {
+		return
+	}
+	r.moveDecisionAt = 0
+	if shouldMove := r.gateway.options.ShouldMoveDevices; shouldMove != nil && shouldMove() && r.session.CanMove() {
+		r.session.Send(&pb.ServerMessage{Body: &pb.ServerMessage_MoveRequest{MoveRequest: &pb.MoveRequest{}}}, NoWrite)
 	}
 }
 
@@ -272,12 +289,6 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	}
 	if err := event.ValidateDeviceID(hello.GetDeviceId()); err != nil {
 		return newInvalidError("%v", err)
-	}
-	if hello.GetAcceptsRedirect() && options.ShouldRedirect != nil && options.ShouldRedirect() {
-		redirect := apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "this node leads, and leaves further devices to the other nodes")
-		redirect.Redirect = &pb.Redirect{NodeUrls: options.Nodes.ListURLs(), OwnNodeUrl: options.Config.Nodes.DeviceURL}
-		r.beginClose(reasonBackend, redirect)
-		return redirect
 	}
 	r.userID, r.identity = identity.UserID, identity
 	r.markDigest = r.gateway.marks.computeDeviceDigest(r.userID, hello.GetDeviceId())
@@ -370,6 +381,7 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 		}
 		// P6: the mark does not wait for the snapshot, because the lease may start without one being delivered.
 		r.sendMark(now, welcomeDelay)
+		r.moveDecisionAt = now.Add(moveDelay)
 	case r.markSentAt == 0 && join != nil, r.markSentAt != 0 && now.Sub(r.markSentAt) >= markRefreshInterval:
 		// The device has an earlier mark, so this one needs no write of its own.
 		r.sendMark(now, NoWrite)

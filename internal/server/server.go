@@ -185,7 +185,7 @@ func (s *server) serve(ctx context.Context) error {
 		Registerer:     registry,
 
 		ReportResumeProbe: s.edge.ReportResumeProbe,
-		ShouldRedirect:    func() bool { return s.nodes != nil && s.nodes.steering.isRedirecting.Load() },
+		ShouldMoveDevices: func() bool { return s.nodes != nil && s.nodes.steering.shouldMoveDevices.Load() },
 		InspectDevices:    edge.Inspector{Edge: s.edge}.InspectDevices,
 		IsDeviceListed:    s.edge.IsDeviceListed,
 		LacksMembership: func(ctx context.Context, userID, deviceID string) (bool, error) {

@@ -8,14 +8,17 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/edgelink"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/cpu"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
-	// defaultLeaderDeviceCount costs a leader little. A small server therefore never redirects a device.
+	// defaultLeaderDeviceCount costs a leader little. A small server therefore never moves a device.
 	defaultLeaderDeviceCount = 1000
 	steeringInterval         = 500 * time.Millisecond
+	// takeoverMoveDelay leaves a new leader's core to the rooms and the resumes of its failover.
+	takeoverMoveDelay = 15 * time.Second
 	// maxCPUShare is where a node sheds joins, and so counts as full.
 	maxCPUShare = 0.7
 	fullLoad    = 100
@@ -23,8 +26,8 @@ const (
 	spareLoad = 75
 )
 
-// deviceSteering keeps a leader's CPU time for its core, and its devices out of its failover. A leader with many devices redirects
-// the first connection of a further one, while every other node is healthy and has room. It never closes a connection, since a
+// deviceSteering keeps a leader's CPU time for its core, and its devices out of its failover. A leader with many devices asks
+// each further one to move after its join, while every other node is healthy and has room. It never closes a connection, since a
 // device that cannot dial would lose its lease (P6). It is safe for concurrent use.
 type deviceSteering struct {
 	// connectionLimit is that of the device listener, or zero. It is set before run.
@@ -32,8 +35,8 @@ type deviceSteering struct {
 	// load is the percentage of this node's scarcest resource that is in use.
 	load atomic.Uint32
 	// hub is set while this node leads.
-	hub           atomic.Pointer[edgelink.Hub]
-	isRedirecting atomic.Bool
+	hub               atomic.Pointer[edgelink.Hub]
+	shouldMoveDevices atomic.Bool
 }
 
 // run keeps the decision current until ctx ends.
@@ -41,6 +44,7 @@ func (d *deviceSteering) run(ctx context.Context, s *server) {
 	var meter cpu.Meter
 	var previous cpu.Usage
 	var cpuLoad float64
+	var takeoverEndsAt clock.Time
 	for measuredAt := s.Clock.Now(); s.Clock.Sleep(ctx, steeringInterval) == nil; {
 		if now := s.Clock.Now(); s.ReadCPUUsage != nil {
 			usage := meter.ReadUsage()
@@ -57,7 +61,12 @@ func (d *deviceSteering) run(ctx context.Context, s *server) {
 			load = fullLoad
 		}
 		d.load.Store(min(load, fullLoad))
-		d.isRedirecting.Store(sessionCount >= cmp.Or(s.LeaderDeviceCount, defaultLeaderDeviceCount) && d.haveOthersRoom(s.getNodeStatus().Nodes))
+		// The first leader of a new server has had no device before.
+		if d.hub.Load() == nil && sessionCount > 0 {
+			takeoverEndsAt = s.Clock.Now().Add(takeoverMoveDelay)
+		}
+		canAffordResumes := !isBehind && s.Clock.Now() >= takeoverEndsAt
+		d.shouldMoveDevices.Store(canAffordResumes && sessionCount >= cmp.Or(s.LeaderDeviceCount, defaultLeaderDeviceCount) && d.haveOthersRoom(s.getNodeStatus().Nodes))
 	}
 }
 

@@ -174,7 +174,8 @@ export class Call {
     if (!membership?.hasHadSnapshot)
       return { phase: "joining", isMuted: this.#session.isSender, reason, error: failure };
     const isMuted = membership.ring.isSender && !membership.ring.sender.hasValidKey(this.#device.clock.getTime());
-    const isResponsive = !transport.failure && membership.isAttached(transport.active) && !membership.hasHeldMembers;
+    const isAttached = membership.isAttached(transport.active) || (transport.active?.isMoving && !failure);
+    const isResponsive = !transport.failure && isAttached && !membership.hasHeldMembers;
     return {
       phase: isResponsive ? "joined" : "reconnecting",
       isMuted,

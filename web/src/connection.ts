@@ -51,6 +51,8 @@ export class Connection {
   /** Set by the owner, as it processes this connection's frames. */
   hasSnapshot = false;
   hasFragments = false;
+  /** Whether it was dialled for a MoveRequest. */
+  isMoveTarget = false;
   keyRecordCount = 0;
   readonly #socket: Socket;
   readonly #dating: Dating;
@@ -87,6 +89,11 @@ export class Connection {
     this.#socket.addEventListener("close", () => this.fail(new Error(`the connection to ${nodeUrl} closed`)));
   }
 
+  /** Whether it is the target of a move, and has had no roster yet. */
+  get isMoving(): boolean {
+    return this.isMoveTarget && !this.hasSnapshot;
+  }
+
   /** Writes a message at once, together with those that are queued. */
   send(body: MessageBody, requestId = 0): void {
     this.#queue.push({ requestId, body });
@@ -104,6 +111,12 @@ export class Connection {
   acknowledgeKeys(keyCount: number, isDue: boolean): void {
     this.#unreportedKeyCount = keyCount;
     if (isDue) this.#enqueueAcknowledgement();
+  }
+
+  /** Writes the count of installed records at once, unless the server has it. */
+  flushAcknowledgement(): void {
+    this.#enqueueAcknowledgement();
+    this.flush();
   }
 
   /** Writes the queued messages as one frame, unless there are none or the connection is closed. */

@@ -134,6 +134,10 @@ export class Messenger {
     }
   }
 
+  get isIdle(): boolean {
+    return this.#outgoing.size === 0;
+  }
+
   /** Follows each attachment, since the previous connection may have lost a request. */
   resendAll(): void {
     for (const message of this.#outgoing) this.#sendRequest(message);

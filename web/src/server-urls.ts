@@ -30,7 +30,7 @@ export class ServerUrls {
     return this.#urls.filter((other) => other !== url);
   }
 
-  recordWelcome(url: string, { ownNodeUrl }: Pick<Welcome, "ownNodeUrl">): void {
+  recordWelcome(url: string, { ownNodeUrl }: Welcome): void {
     this.#nodeUrls.set(url, normalizeUrl(ownNodeUrl));
   }
 

@@ -148,6 +148,8 @@ export class Session implements TransportListener {
   #keysInstalled: Promise<unknown> = Promise.resolve();
   /** Undefined once a membership has taken it, since a key pair serves one ring. */
   #lobbyRoom: LobbyRoom | undefined;
+  /** The membership that the last move has resumed. */
+  #movingMembership: Membership | undefined;
   readonly #leftIds = new Set<MembershipId>();
 
   constructor(
@@ -211,6 +213,8 @@ export class Session implements TransportListener {
     this.membership?.stop();
     this.#leaveTimer.start(leaseDelay);
     this.transport.cancelRedialDelay();
+    // The server may have closed the present connection already.
+    this.transport.finishMove();
     if (!this.membership || !this.#isRequested) this.#end();
     else if (this.transport.active) this.#sendLeave(this.transport.active, this.membership);
     this.listener.handleChange();
@@ -226,6 +230,23 @@ export class Session implements TransportListener {
 
   handleStatus(): void {
     this.listener.handleChange();
+  }
+
+  startMove(target: Connection): boolean {
+    const { membership } = this;
+    const isJoined = this.stage === "active" && this.#joinReceipt?.membership === membership;
+    const isIdle = this.#updates.length + this.#unfinishedUpdates.length === 0 && this.messenger.isIdle;
+    if (!isJoined || !isIdle || !membership?.isAttached(this.transport.active)) return false;
+    this.#movingMembership = membership;
+    void this.handleConnection(target);
+    return true;
+  }
+
+  finishMove(target: Connection): void {
+    void this.#queue.add(async () => {
+      if (this.membership === this.#movingMembership) this.membership?.detach();
+      else await this.#startConnection(target);
+    });
   }
 
   handleSignOut(error: Error): void {
@@ -269,6 +290,9 @@ export class Session implements TransportListener {
         break;
       case "roomState":
         this.listener.handleRoomState(body.value);
+        break;
+      case "moveRequest":
+        if (attached) void this.transport.startMove();
         break;
       case "stageState":
         if (attached) attached.queue = body.value;
@@ -462,7 +486,9 @@ export class Session implements TransportListener {
 
   #sendJoin(connection: Connection, membership: Membership, writeEpoch: JoinEpoch["writeEpoch"]): void {
     const createJoin = (): MessageBody => {
-      membership.detach();
+      // During a move, the other connection goes on changing the roster.
+      const isMove = connection.isMoving && connection !== this.transport.active;
+      if (!isMove) membership.detach();
       membership.sendFirstKey(connection, this.entry.isSender);
       this.#isRequested = true;
       const { departedPrefixes, departureProofs } = membership.roster;
@@ -479,7 +505,8 @@ export class Session implements TransportListener {
         minAgeMs: Math.max(encodeAge(this.device.clock.getActiveTime() - this.#startedAtActiveTime), 1),
         decidedAtUs: this.#decidedAtUs,
         writeEpoch,
-        rosterVersion: membership.rosterVersion,
+        isMove,
+        rosterVersion: isMove ? {} : membership.rosterVersion,
         departedPrefixes,
         departureProofs,
         unconfirmedMs: membership.getUnconfirmedMs(),

@@ -2,7 +2,8 @@ import { type Clock, millisecond, second, Timer } from "./clock.js";
 import { Connection, type ConnectionListener, getPace, type SocketConstructor } from "./connection.js";
 import type { FrameDates } from "./dating.js";
 import { convertToError, SignedOutError } from "./errors.js";
-import type { ResumeMark, ServerFrame } from "./generated/rollcall/v1/device_pb.js";
+import { ErrorCode } from "./generated/rollcall/v1/common_pb.js";
+import type { ResumeMark, ServerFrame, ServerMessage } from "./generated/rollcall/v1/device_pb.js";
 import { HeartbeatMonitor } from "./heartbeat.js";
 import type { ServerUrls } from "./server-urls.js";
 import { getToken, type ServerOptions } from "./services.js";
@@ -46,6 +47,11 @@ const maxThrottlingDelay = 5 * second;
 const minDistantRoundTrip = 0.35 * second;
 /** Below a server's idle timeout of 60 s. */
 const preconnectInterval = 20 * second;
+/**
+ * The time after a MoveRequest from which an answer on the old connection ends the move. P6: without one, the server may
+ * have closed that connection, and only the target keeps the lease.
+ */
+const moveTimeout = 5.5 * second;
 const dnsLabelPattern = /^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$/;
 
 export interface TransportOptions extends Pick<ServerOptions, "token"> {
@@ -73,6 +79,10 @@ export interface TransportListener {
   /** `connection` replaces any earlier one. Its Hello can share the frame of a message that is sent before the result settles. */
   handleConnection(connection: Connection): Promise<void> | undefined;
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void;
+  /** Resumes on `target`, while the active connection stays in use. It returns false instead if the call is busy. */
+  startMove?(target: Connection): boolean;
+  /** The `target` of `startMove` replaces the active connection. */
+  finishMove?(target: Connection): void;
   /** `failure` has changed. */
   handleStatus(): void;
   /** The token function has thrown `error`, so no dial can succeed. */
@@ -96,6 +106,19 @@ interface Dial {
   /** When `connection` was created. Infinity until then, so the token function does not count as a handshake. */
   handshakeStartedAt: number;
   token?: string;
+}
+
+/** A move to another node, before the switch of connections. */
+interface Move {
+  readonly source: Connection;
+  readonly nodeUrl: string;
+  readonly expiresAt: number;
+  token: string;
+  target?: Connection;
+  /** Set once the listener has taken `target` for its resume. */
+  isResuming?: boolean;
+  /** The frames of `target` so far, none of which answers the resume. */
+  readonly frames: Parameters<Transport["handleFrame"]>[];
 }
 
 /** Keeps one responsive connection to the home server, and sends keep-alives. It waits for no cryptography. */
@@ -146,9 +169,7 @@ export class Transport implements ConnectionListener {
   /** What the last frame stated, or 0. The first refusal after it draws a phase. */
   #statedRedialInterval = 0;
   #hasRedialPhase = false;
-  #connectionCount = 0;
-  /** Set from a redirect, which only the first connection accepts, until the next dial. */
-  #isRedirected = false;
+  #move: Move | undefined;
 
   constructor(
     private readonly options: TransportOptions,
@@ -191,6 +212,7 @@ export class Transport implements ConnectionListener {
   }
 
   sendKeepAlive(): void {
+    if (this.#move?.isResuming) this.#move.target?.send({ case: "keepAlive", value: {} });
     this.#standby?.send({ case: "keepAlive", value: {} });
     this.active?.send({ case: "keepAlive", value: {} });
     this.#unreadAt ??= this.options.clock.getTime();
@@ -228,6 +250,7 @@ export class Transport implements ConnectionListener {
     if (typeof removeEventListener === "function") removeEventListener("online", this.handleNetworkChange);
     this.#heartbeats.stop();
     this.#cancelDials();
+    this.#abandonMove();
     this.#keepAliveTimer.stop();
     this.#silenceTimer.stop();
     this.#standby?.close();
@@ -236,6 +259,14 @@ export class Transport implements ConnectionListener {
   }
 
   handleOpen(connection: Connection): void {
+    if (connection === this.#move?.target) {
+      this.#enqueueHello(connection, this.#move.token);
+      this.#move.isResuming = this.listener.startMove?.(connection) ?? false;
+      // The old node delays its delivery reports for each key that stays unacknowledged there.
+      if (this.#move.isResuming) this.active?.flushAcknowledgement();
+      else this.#abandonMove();
+      return;
+    }
     const dial = this.#findDial(connection);
     if (dial?.token === undefined) return;
     this.#endDial(dial);
@@ -246,41 +277,104 @@ export class Transport implements ConnectionListener {
     if (this.active) this.#silence.observeReplacement(this.options.clock.getTime());
     this.#activeUrl = dial.nodeUrl;
     this.#handshakeDuration = this.options.clock.getTime() - dial.handshakeStartedAt;
+    this.#enqueueHello(connection, dial.token);
     if (this.#standby) this.active?.close();
     else this.#standby = this.active;
-    this.active = connection;
-    this.#unreadAt = undefined;
-    this.#mayHaveLease = true;
+    this.#activateConnection(connection);
+    void Promise.resolve(this.listener.handleConnection(connection)).then(() => connection.flush());
+  }
+
+  #enqueueHello(connection: Connection, token: string): void {
     const isLinkSlow = this.#silence.isLinkSlow(this.options.clock.getTime());
     this.#expectsFragmentedRoster = !isLinkSlow && this.options.serverUrls.count > 1;
     const acceptsFragments = isLinkSlow || this.#expectsFragmentedRoster;
     connection.enqueue({
       case: "hello",
       value: {
-        token: dial.token,
+        token,
         deviceId: this.options.deviceId,
         acceptsFragments,
         acceptsHeartbeats: true,
         enforcesStage: true,
         acceptsFragmentsWithHeartbeats: true,
-        acceptsRedirect: ++this.#connectionCount === 1,
       },
     });
+  }
+
+  #activateConnection(connection: Connection): void {
+    this.active = connection;
+    this.#unreadAt = undefined;
+    this.#mayHaveLease = true;
     this.#silenceTimer.stop();
     this.#heartbeats.stop();
     this.#expectAnswer();
-    void Promise.resolve(this.listener.handleConnection(connection)).then(() => connection.flush());
+  }
+
+  /**
+   * Follows a MoveRequest. `active` stays in use until the server has accepted a resume on another node. A failure
+   * before that changes nothing, and is not repeated. A server's only URL is dialled again: it may be a load balancer.
+   */
+  async startMove(): Promise<void> {
+    if (this.#move || !this.active || this.failure) return;
+    const { clock, serverUrls, socketConstructor } = this.options;
+    const nodeUrl = serverUrls.getFirst([...serverUrls.listAliases(this.#activeUrl), this.#activeUrl]);
+    const move: Move = {
+      source: this.active,
+      nodeUrl,
+      expiresAt: clock.getTime() + moveTimeout,
+      token: "",
+      frames: [],
+    };
+    this.#move = move;
+    try {
+      move.token = await getToken(this.options);
+      if (this.#move !== move) return;
+      move.target = new Connection(socketConstructor, this.#getSocketUrl(this.#addMark(nodeUrl)), nodeUrl, clock, this);
+      move.target.isMoveTarget = true;
+    } catch {
+      if (this.#move === move) this.#abandonMove();
+    }
+  }
+
+  #abandonMove(): void {
+    this.#move?.target?.close();
+    this.#move = undefined;
+  }
+
+  /** Ends a move at once: on its target if that has the resume, and otherwise on the present connection. */
+  finishMove(): void {
+    const move = this.#move;
+    if (!move?.target || !move.isResuming || move.source !== this.active || this.failure) {
+      this.#abandonMove();
+      return;
+    }
+    this.#move = undefined;
+    this.active.close();
+    this.#activeUrl = move.nodeUrl;
+    this.#activateConnection(move.target);
+    this.listener.finishMove?.(move.target);
+    for (const held of move.frames) this.handleFrame(...held);
+  }
+
+  /** Holds `frame` back until the resume is accepted. */
+  #handleTargetFrame(move: Move, ...held: Parameters<Transport["handleFrame"]>): void {
+    const [, { messages }] = held;
+    move.frames.push(held);
+    for (const { body } of messages) {
+      if (body.case === "snapshot" || (body.case === "reply" && body.value.result.case === "receipt"))
+        this.finishMove();
+      else if (body.case === "reply" || body.case === "error" || body.case === "membershipEnded") this.#abandonMove();
+      if (this.#move !== move) return;
+    }
   }
 
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void {
+    if (connection === this.#move?.target) {
+      this.#handleTargetFrame(this.#move, connection, frame, dates, size);
+      return;
+    }
     if (connection !== this.active) return;
     for (const { body } of frame.messages) {
-      if (body.case === "error" && body.value.redirect && this.#connectionCount === 1) {
-        this.options.serverUrls.setNodeUrls(body.value.redirect.nodeUrls);
-        this.options.serverUrls.recordWelcome(this.#activeUrl, body.value.redirect);
-        this.#isRedirected = true;
-        this.#mayHaveLease = false;
-      }
       if (body.case !== "welcome") continue;
       this.options.serverUrls.recordWelcome(this.#activeUrl, body.value);
       connection.hasFragments = body.value.sendsFragments;
@@ -304,6 +398,9 @@ export class Transport implements ConnectionListener {
     this.#needsEcho = false;
     this.listener.handleFrame(connection, frame, dates);
     if (remaining > 0) this.#clearFailure();
+    // The server closes this connection once it has accepted a move's resume, usually before the target's roster arrives.
+    const isClosing = ({ body }: ServerMessage) => body.case === "error" && body.value.code === ErrorCode.UNAVAILABLE;
+    if (this.#move && frame.messages.some(isClosing)) this.finishMove();
   }
 
   /** A frame's own delay does not count against a keep-alive, since the answer may be behind it on a slow link. */
@@ -321,6 +418,8 @@ export class Transport implements ConnectionListener {
 
   /** Ends the search for a better connection. */
   #recordAnswer(heartbeatIntervalMs: number): void {
+    const move = this.#move;
+    if (move && (move.source !== this.active || this.options.clock.getTime() >= move.expiresAt)) this.#abandonMove();
     this.#heartbeats.recordInput(heartbeatIntervalMs);
     this.options.serverUrls.prefer(this.#activeUrl);
     this.#history = [];
@@ -350,10 +449,13 @@ export class Transport implements ConnectionListener {
     const dial = this.#findDial(connection);
     if (dial) {
       this.#failDial(dial, error);
+    } else if (connection === this.#move?.target) {
+      this.#abandonMove();
     } else if (connection === this.#standby) {
       this.#standby = undefined;
     } else if (connection === this.active) {
       this.active = undefined;
+      this.#abandonMove();
       this.#avoidNode(this.#activeUrl);
       this.#silenceTimer.stop();
       this.#heartbeats.stop();
@@ -394,19 +496,20 @@ export class Transport implements ConnectionListener {
 
   #handleFailure(error: Error): void {
     this.failure = error;
+    // P8: Firefox would queue the next WebSocket behind one that is still connecting.
+    if (!this.#move?.isResuming) this.#abandonMove();
     if (this.#dials.size === 0) this.#scheduleDial();
     this.listener.handleStatus();
   }
 
   #scheduleDial(): void {
     const delay = Math.max(this.#earliestDialTime - this.options.clock.getTime(), Math.random() * 250 * millisecond);
-    this.#redialTimer.start(this.#isRedirected ? 0 : delay);
+    this.#redialTimer.start(delay);
   }
 
   #startNextDial(): void {
     const { clock, serverUrls } = this.options;
     const nodeUrl = serverUrls.getFirst(this.#history);
-    this.#isRedirected = false;
     this.#avoidNode(nodeUrl);
     const hasUntriedUrl = !this.#history.includes(serverUrls.getFirst(this.#history));
     this.#earliestDialTime = clock.getTime() + (hasUntriedUrl ? 0 : ((1 + Math.random()) * maxRedialInterval) / 2);
@@ -425,6 +528,10 @@ export class Transport implements ConnectionListener {
 
   #addMark(nodeUrl: string): string {
     return nodeUrl.replace("https://", `https://${this.#markSubdomain}`);
+  }
+
+  #getSocketUrl(serverUrl: string): string {
+    return `${serverUrl.replace(/^http/, "ws")}/v1/device${this.#markQuery}`;
   }
 
   async #runDial(index: number, nodeUrl: string, serverUrl: string): Promise<void> {
@@ -454,9 +561,8 @@ export class Transport implements ConnectionListener {
       }
       dial.token = await getToken(this.options);
       if (!this.#dials.has(dial)) return;
-      const url = `${serverUrl.replace(/^http/, "ws")}/v1/device${this.#markQuery}`;
       dial.handshakeStartedAt = clock.getTime();
-      dial.connection = new Connection(socketConstructor, url, nodeUrl, clock, this);
+      dial.connection = new Connection(socketConstructor, this.#getSocketUrl(serverUrl), nodeUrl, clock, this);
     } catch (error) {
       if (!this.#dials.has(dial)) return;
       if (error instanceof SignedOutError) this.listener.handleSignOut(error);

@@ -157,6 +157,8 @@ func (d *device) newObserver() *client.Observer {
 		KeepAliveSent:    func() { d.recordNow(record{kind: recordKeepAlive}) },
 		ConnectionUp:     d.observeConnection,
 		ConnectionDown:   d.observeDisconnection,
+		MoveStarted:      func() { d.link.isDiallingMove.Store(true) },
+		MoveEnded:        d.observeMoveEnd,
 		JoinSent:         d.observeJoinRequest,
 		SnapshotApplied:  d.observeSnapshot,
 		JoinAcknowledged: d.observeJoinReceipt,

@@ -37,8 +37,11 @@ type accessLink struct {
 	stalledUntil, offlineUntil, frozenUntil atomic.Int64
 	// nodeIndex is that of the node from which it read last, and has read since the time nodeSince.
 	nodeIndex, nodeSince atomic.Int64
+	// isDiallingMove keeps the node while the SDK reads from the target of a move, which is not yet its connection.
+	isDiallingMove atomic.Bool
 
-	mutex       sync.Mutex // guards connections
+	mutex       sync.Mutex // guards connections and newest
+	newest      *accessConnection
 	connections map[*accessConnection]struct{}
 }
 
@@ -74,6 +77,21 @@ func (l *accessLink) getNode() fault.Node {
 	return fault.Node{Server: l.server, Index: int(l.nodeIndex.Load())}
 }
 func (l *accessLink) getNodeSince() time.Duration { return time.Duration(l.nodeSince.Load()) }
+
+func (l *accessLink) setNode(node fault.Node, since time.Duration) {
+	l.nodeSince.Store(int64(since))
+	l.nodeIndex.Store(int64(node.Index))
+}
+
+// selectMoveTarget makes the newest connection's node the device's. The last reads from the others do not change that.
+func (l *accessLink) selectMoveTarget() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for connection := range l.connections {
+		connection.isMoveSource.Store(connection != l.newest)
+	}
+	l.setNode(l.newest.node, l.newest.openedAt)
+}
 
 // getDelay returns how long it is at least until both blockedUntil and any isolation of node have passed.
 func (l *accessLink) getDelay(node fault.Node, blockedUntil int64) time.Duration {
@@ -124,9 +142,9 @@ func (l *accessLink) dial(ctx context.Context, _, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	connection := &accessConnection{Conn: socket, link: l, node: node, closed: make(chan struct{})}
+	connection := &accessConnection{Conn: socket, link: l, node: node, openedAt: l.call.driver.Clock.GetElapsed(), closed: make(chan struct{})}
 	l.mutex.Lock()
-	l.connections[connection] = struct{}{}
+	l.connections[connection], l.newest = struct{}{}, connection
 	isOffline := time.Duration(l.offlineUntil.Load()) > l.call.driver.Clock.GetElapsed()
 	l.mutex.Unlock()
 	if isOffline {
@@ -159,9 +177,12 @@ func (l *accessLink) countBytes(byteCount int) {
 // succeed locally and reach the server afterwards, as they would through a socket's send buffer.
 type accessConnection struct {
 	net.Conn
-	link   *accessLink
-	node   fault.Node
-	closed chan struct{}
+	link     *accessLink
+	node     fault.Node
+	openedAt time.Duration
+	closed   chan struct{}
+	// isMoveSource is set once the device has moved to another node.
+	isMoveSource atomic.Bool
 
 	mutex    sync.Mutex // guards the fields below
 	isClosed bool
@@ -177,9 +198,8 @@ func (c *accessConnection) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	c.link.countBytes(size)
-	if size > 0 && c.link.getNode() != c.node {
-		c.link.nodeSince.Store(int64(c.link.call.driver.Clock.GetElapsed()))
-		c.link.nodeIndex.Store(int64(c.node.Index))
+	if size > 0 && c.link.getNode() != c.node && !c.link.isDiallingMove.Load() && !c.isMoveSource.Load() {
+		c.link.setNode(c.node, c.link.call.driver.Clock.GetElapsed())
 	}
 	return size, err
 }

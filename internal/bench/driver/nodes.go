@@ -66,10 +66,24 @@ func (d *device) observeDisconnection(error) {
 	if d.lobby.deferConnection(false) {
 		return
 	}
+	d.recordLossOfOwnNode()
+	d.recordNow(record{kind: recordDisconnect})
+}
+
+// observeMoveEnd gives the checker no record of the move, so that excuses nothing. The target may have been lost just after it answered the resume.
+func (d *device) observeMoveEnd(hasMoved bool) {
+	if hasMoved {
+		d.link.selectMoveTarget()
+		d.recordLossOfOwnNode()
+	}
+	d.link.isDiallingMove.Store(false)
+}
+
+// recordLossOfOwnNode records nothing unless the device was connected to its node when that was lost.
+func (d *device) recordLossOfOwnNode() {
 	driver := d.call.driver
 	lost := driver.findNodeLoss(d.link.getNode(), driver.Clock.GetElapsed())
 	if lost != nil && d.link.getNodeSince() <= lost.Start {
 		d.recordNodeLoss(lost)
 	}
-	d.recordNow(record{kind: recordDisconnect})
 }

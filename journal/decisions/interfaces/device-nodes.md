@@ -30,9 +30,10 @@ Two cases nearly lost a device's own time: a move to such a node, where the resu
 | Omit the leader from `node_urls` | A first dial uses the configured URL, so it changes nothing for new devices. |
 | Close settled connections slowly | Not built. A device that has stopped reading does not dial again, and would lose its lease (P6). |
 | Refuse with a plain `UNAVAILABLE`, once for each device | Built first. The SDKs space their dials, so the join took 616 ms in the simulation, at a round trip of 10 ms. The leader also had to remember whom it had refused. |
-| A redirect that the device offers to follow on its first connection | Chosen. The same join takes under 200 ms, the leader keeps no state, and it names the other nodes. |
+| A redirect that the device offers to follow on its first connection | Built second, and deleted; it is in 9645594f. The same join took under 200 ms. But a phone paid 330 ms for the second handshake, which made 149 of [212 joins over 1 s](../speed/runs-on-many-machines.md). |
+| Serve the join, and then ask the device to move | Chosen: see [below](#moving-after-the-join). |
 
-The leader redirects only from 1,000 devices on, and not while any node is lost or nearly full, so a small server and a failover never pay for it.
+The leader steers only from 1,000 devices on, and not while any node is lost or nearly full, so a small server and a failover never pay for it.
 The packet floor of an edge was an equal share of the memberships. It now follows the edge's own sessions, or the followers' floors would have been too low.
 
 With 8,000 devices on three voters and one further node, at a device round trip of 20 ms, and a pause of the leader:
@@ -45,4 +46,25 @@ With 8,000 devices on three voters and one further node, at a device round trip 
 | Join p99 from the pause on, ms | 2,327 and 2,343 | 2,310 |
 
 The last two rows omit one run of each, which a [tunnel through the leader](../keys/leaderless-keys.md#wrong-guesses-and-traps) spoiled, and a third run with redirects did not end in its time.
-So the redirect costs a large server's p99 about 110 ms at all times, and halves the median of a failover. The leader's CPU time hardly changed at this size.
+So the redirect cost a large server's p99 about 110 ms at all times, and halved the median of a failover. The leader's CPU time hardly changed at this size.
+
+## Moving after the join
+
+The [protocol](../../../proto/README.md#moving-to-another-node) has the result. A move is optional, so the invariant is that the device uses its connection until the core has accepted the resume on the other one.
+
+| Design | What was wrong with it |
+| --- | --- |
+| A hint in `Welcome`, and a timer in each SDK | A lobby's hint is minutes old at its join. The server now decides at the device's first keep-alive, which needs no timer and no flag in `Hello`. |
+| Reuse the replacement of a silent connection | It switches when the WebSocket opens. A paused target or a refused token would cost a healthy device its connection. Not built. |
+| Switch at the target's `Welcome` | Built. A follower that has just been cut off from the leader still sends one: 3 or 4 devices moved into it in each of three runs of `TestMovesSurviveTheLossOfANode`. |
+| Switch at the answer, with a plain resume | Built. The cut-off node kept the abandoned resumes, and passed them on at its return. They displaced the connections in use, 1 to 7 in a run. Hence `is_move`, which an edge refuses instead of keeping. |
+| Close the target after a fixed 5.5 s | A device that stops reading sees neither the answer nor the close of its old connection, and would lose its lease (P6). So the target gets keep-alives, and only a frame of the old connection ends the wait. |
+| Move in calls of every size | Not built, and not measured. Another edge answers with a snapshot. In a call of over 128, no report has confirmed the keys of a join, so every sender would repeat its key. |
+
+What a move still costs:
+
+- One resume for the core, which a redirect did not need. A leader that sheds joins or is in its takeover therefore asks for none.
+- A key that reaches the old outbox during the last round trip stays unacknowledged there. The device fetches it again, but that node's reports for the room wait for up to 9 s, as after any reconnection
+  to another node. An unmute in that time takes 4.75 s.
+- A leave that the old connection had yet to report comes without its reason, since the snapshot only omits the member.
+- If the target is lost just after it has passed on the resume, the device reconnects like that node's other devices. So it does if the core decides a resume after the device has given it up.

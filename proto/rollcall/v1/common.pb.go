@@ -265,9 +265,7 @@ type Error struct {
 	// For a retryable code, the least time to wait before the retry.
 	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The details of FORBIDDEN, if the user or the device may not join.
-	Denial *Denial `protobuf:"bytes,4,opt,name=denial,proto3" json:"denial,omitempty"`
-	// With UNAVAILABLE, in answer to a Hello with `accepts_redirect`.
-	Redirect      *Redirect `protobuf:"bytes,20,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	Denial        *Denial `protobuf:"bytes,4,opt,name=denial,proto3" json:"denial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,66 +328,6 @@ func (x *Error) GetDenial() *Denial {
 	return nil
 }
 
-func (x *Error) GetRedirect() *Redirect {
-	if x != nil {
-		return x.Redirect
-	}
-	return nil
-}
-
-// Redirect asks a device to dial again at once, and another node first. Its fields are those of Welcome.
-type Redirect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeUrls      []string               `protobuf:"bytes,1,rep,name=node_urls,json=nodeUrls,proto3" json:"node_urls,omitempty"`
-	OwnNodeUrl    string                 `protobuf:"bytes,2,opt,name=own_node_url,json=ownNodeUrl,proto3" json:"own_node_url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Redirect) Reset() {
-	*x = Redirect{}
-	mi := &file_rollcall_v1_common_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Redirect) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Redirect) ProtoMessage() {}
-
-func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_common_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
-func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Redirect) GetNodeUrls() []string {
-	if x != nil {
-		return x.NodeUrls
-	}
-	return nil
-}
-
-func (x *Redirect) GetOwnNodeUrl() string {
-	if x != nil {
-		return x.OwnNodeUrl
-	}
-	return ""
-}
-
 // Denial says why a device was removed from a call or may not join it.
 type Denial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -403,7 +341,7 @@ type Denial struct {
 
 func (x *Denial) Reset() {
 	*x = Denial{}
-	mi := &file_rollcall_v1_common_proto_msgTypes[3]
+	mi := &file_rollcall_v1_common_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +353,7 @@ func (x *Denial) String() string {
 func (*Denial) ProtoMessage() {}
 
 func (x *Denial) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_common_proto_msgTypes[3]
+	mi := &file_rollcall_v1_common_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +366,7 @@ func (x *Denial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Denial.ProtoReflect.Descriptor instead.
 func (*Denial) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Denial) GetCause() DenialCause {
@@ -467,7 +405,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_rollcall_v1_common_proto_msgTypes[4]
+	mi := &file_rollcall_v1_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +417,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_common_proto_msgTypes[4]
+	mi := &file_rollcall_v1_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +430,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Receipt) GetEventId() []byte {
@@ -531,7 +469,7 @@ type ModerationResult struct {
 
 func (x *ModerationResult) Reset() {
 	*x = ModerationResult{}
-	mi := &file_rollcall_v1_common_proto_msgTypes[5]
+	mi := &file_rollcall_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +481,7 @@ func (x *ModerationResult) String() string {
 func (*ModerationResult) ProtoMessage() {}
 
 func (x *ModerationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_common_proto_msgTypes[5]
+	mi := &file_rollcall_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +494,7 @@ func (x *ModerationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationResult.ProtoReflect.Descriptor instead.
 func (*ModerationResult) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ModerationResult) GetUserIds() []string {
@@ -588,17 +526,12 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x05Stamp\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18\x01 \x01(\x03R\bsentAtUs\x12\"\n" +
-	"\rnot_before_us\x18\x02 \x01(\x03R\vnotBeforeUs\"\xd3\x01\n" +
+	"\rnot_before_us\x18\x02 \x01(\x03R\vnotBeforeUs\"\xa0\x01\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.rollcall.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12+\n" +
-	"\x06denial\x18\x04 \x01(\v2\x13.rollcall.v1.DenialR\x06denial\x121\n" +
-	"\bredirect\x18\x14 \x01(\v2\x15.rollcall.v1.RedirectR\bredirect\"I\n" +
-	"\bRedirect\x12\x1b\n" +
-	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\x12 \n" +
-	"\fown_node_url\x18\x02 \x01(\tR\n" +
-	"ownNodeUrl\"s\n" +
+	"\x06denial\x18\x04 \x01(\v2\x13.rollcall.v1.DenialR\x06denial\"s\n" +
 	"\x06Denial\x12.\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x18.rollcall.v1.DenialCauseR\x05cause\x12!\n" +
 	"\fmoderator_id\x18\x02 \x01(\tR\vmoderatorId\x12\x16\n" +
@@ -661,28 +594,26 @@ func file_rollcall_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rollcall_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rollcall_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_rollcall_v1_common_proto_goTypes = []any{
 	(ErrorCode)(0),           // 0: rollcall.v1.ErrorCode
 	(DenialCause)(0),         // 1: rollcall.v1.DenialCause
 	(*Stamp)(nil),            // 2: rollcall.v1.Stamp
 	(*Error)(nil),            // 3: rollcall.v1.Error
-	(*Redirect)(nil),         // 4: rollcall.v1.Redirect
-	(*Denial)(nil),           // 5: rollcall.v1.Denial
-	(*Receipt)(nil),          // 6: rollcall.v1.Receipt
-	(*ModerationResult)(nil), // 7: rollcall.v1.ModerationResult
+	(*Denial)(nil),           // 4: rollcall.v1.Denial
+	(*Receipt)(nil),          // 5: rollcall.v1.Receipt
+	(*ModerationResult)(nil), // 6: rollcall.v1.ModerationResult
 }
 var file_rollcall_v1_common_proto_depIdxs = []int32{
 	0, // 0: rollcall.v1.Error.code:type_name -> rollcall.v1.ErrorCode
-	5, // 1: rollcall.v1.Error.denial:type_name -> rollcall.v1.Denial
-	4, // 2: rollcall.v1.Error.redirect:type_name -> rollcall.v1.Redirect
-	1, // 3: rollcall.v1.Denial.cause:type_name -> rollcall.v1.DenialCause
-	7, // 4: rollcall.v1.Receipt.moderation:type_name -> rollcall.v1.ModerationResult
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 1: rollcall.v1.Error.denial:type_name -> rollcall.v1.Denial
+	1, // 2: rollcall.v1.Denial.cause:type_name -> rollcall.v1.DenialCause
+	6, // 3: rollcall.v1.Receipt.moderation:type_name -> rollcall.v1.ModerationResult
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_common_proto_init() }
@@ -696,7 +627,7 @@ func file_rollcall_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_common_proto_rawDesc), len(file_rollcall_v1_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

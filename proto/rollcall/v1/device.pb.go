@@ -449,8 +449,6 @@ type Hello struct {
 	AcceptsHeartbeats bool `protobuf:"varint,4,opt,name=accepts_heartbeats,json=acceptsHeartbeats,proto3" json:"accepts_heartbeats,omitempty"`
 	// Sets `accepts_fragments` if the server sends heartbeats, since a large frame would look like a missed one.
 	AcceptsFragmentsWithHeartbeats bool `protobuf:"varint,5,opt,name=accepts_fragments_with_heartbeats,json=acceptsFragmentsWithHeartbeats,proto3" json:"accepts_fragments_with_heartbeats,omitempty"`
-	// Lets a busy leader answer with `Error.redirect`. Set it only on the first connection of a call.
-	AcceptsRedirect bool `protobuf:"varint,20,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
 	// The device decrypts no member whose `stage_role` forbids it, and reads StageState. A room with a stage refuses other devices.
 	EnforcesStage bool `protobuf:"varint,45,opt,name=enforces_stage,json=enforcesStage,proto3" json:"enforces_stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -522,13 +520,6 @@ func (x *Hello) GetAcceptsFragmentsWithHeartbeats() bool {
 	return false
 }
 
-func (x *Hello) GetAcceptsRedirect() bool {
-	if x != nil {
-		return x.AcceptsRedirect
-	}
-	return false
-}
-
 func (x *Hello) GetEnforcesStage() bool {
 	if x != nil {
 		return x.EnforcesStage
@@ -595,8 +586,11 @@ type Join struct {
 	AcceptsRoomState bool `protobuf:"varint,60,opt,name=accepts_room_state,json=acceptsRoomState,proto3" json:"accepts_room_state,omitempty"`
 	// The device answers a MessageDelivery. It must be the same in every Join of a membership.
 	AcceptsMessages bool `protobuf:"varint,73,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Marks the resume that follows a MoveRequest. The device still uses another connection, and may give this one up, so the server
+	// refuses the resume instead of applying it late.
+	IsMove        bool `protobuf:"varint,90,opt,name=is_move,json=isMove,proto3" json:"is_move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -786,6 +780,13 @@ func (x *Join) GetAcceptsRoomState() bool {
 func (x *Join) GetAcceptsMessages() bool {
 	if x != nil {
 		return x.AcceptsMessages
+	}
+	return false
+}
+
+func (x *Join) GetIsMove() bool {
+	if x != nil {
+		return x.IsMove
 	}
 	return false
 }
@@ -1603,6 +1604,7 @@ type ServerMessage struct {
 	//	*ServerMessage_RejoinContext
 	//	*ServerMessage_NodeList
 	//	*ServerMessage_LobbyRoster
+	//	*ServerMessage_MoveRequest
 	//	*ServerMessage_RosterPage
 	//	*ServerMessage_StageState
 	//	*ServerMessage_RoomState
@@ -1767,6 +1769,15 @@ func (x *ServerMessage) GetLobbyRoster() *LobbyRoster {
 	return nil
 }
 
+func (x *ServerMessage) GetMoveRequest() *MoveRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_MoveRequest); ok {
+			return x.MoveRequest
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetRosterPage() *RosterPage {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_RosterPage); ok {
@@ -1871,6 +1882,10 @@ type ServerMessage_LobbyRoster struct {
 	LobbyRoster *LobbyRoster `protobuf:"bytes,13,opt,name=lobby_roster,json=lobbyRoster,proto3,oneof"`
 }
 
+type ServerMessage_MoveRequest struct {
+	MoveRequest *MoveRequest `protobuf:"bytes,20,opt,name=move_request,json=moveRequest,proto3,oneof"`
+}
+
 type ServerMessage_RosterPage struct {
 	RosterPage *RosterPage `protobuf:"bytes,30,opt,name=roster_page,json=rosterPage,proto3,oneof"`
 }
@@ -1916,6 +1931,8 @@ func (*ServerMessage_RejoinContext) isServerMessage_Body() {}
 func (*ServerMessage_NodeList) isServerMessage_Body() {}
 
 func (*ServerMessage_LobbyRoster) isServerMessage_Body() {}
+
+func (*ServerMessage_MoveRequest) isServerMessage_Body() {}
 
 func (*ServerMessage_RosterPage) isServerMessage_Body() {}
 
@@ -2107,6 +2124,43 @@ func (x *NodeList) GetNodeUrls() []string {
 	return nil
 }
 
+// MoveRequest asks the device to resume on another node if it can. The connection stays usable, so the device may ignore it.
+type MoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveRequest) Reset() {
+	*x = MoveRequest{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveRequest) ProtoMessage() {}
+
+func (x *MoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
+func (*MoveRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+}
+
 // RoomState precedes the snapshot or delta that answers a Join, and is repeated in full after each change.
 type RoomState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2128,7 +2182,7 @@ type RoomState struct {
 
 func (x *RoomState) Reset() {
 	*x = RoomState{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2194,7 @@ func (x *RoomState) String() string {
 func (*RoomState) ProtoMessage() {}
 
 func (x *RoomState) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2207,7 @@ func (x *RoomState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomState.ProtoReflect.Descriptor instead.
 func (*RoomState) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RoomState) GetName() string {
@@ -2226,7 +2280,7 @@ type ResumeMark struct {
 
 func (x *ResumeMark) Reset() {
 	*x = ResumeMark{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2292,7 @@ func (x *ResumeMark) String() string {
 func (*ResumeMark) ProtoMessage() {}
 
 func (x *ResumeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2305,7 @@ func (x *ResumeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeMark.ProtoReflect.Descriptor instead.
 func (*ResumeMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResumeMark) GetText() string {
@@ -2282,7 +2336,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2348,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2361,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reply) GetRequestId() uint32 {
@@ -2384,7 +2438,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2450,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2463,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetHandle() uint32 {
@@ -2504,7 +2558,7 @@ type StageState struct {
 
 func (x *StageState) Reset() {
 	*x = StageState{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2570,7 @@ func (x *StageState) String() string {
 func (*StageState) ProtoMessage() {}
 
 func (x *StageState) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2583,7 @@ func (x *StageState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageState.ProtoReflect.Descriptor instead.
 func (*StageState) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StageState) GetHandCount() uint32 {
@@ -2570,7 +2624,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2636,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2649,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Confirmation) GetOrigin() uint32 {
@@ -2638,7 +2692,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2704,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2717,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RosterVersion) GetReplicaId() uint64 {
@@ -2699,7 +2753,7 @@ type RosterSnapshot struct {
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2765,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2778,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -2795,7 +2849,7 @@ type RosterDelta struct {
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2861,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2874,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -2902,7 +2956,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +2968,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +2981,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -2980,7 +3034,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3046,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3059,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -3044,7 +3098,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3110,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3123,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -3102,7 +3156,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3168,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3181,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -3148,7 +3202,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3214,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3227,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -3213,7 +3267,7 @@ type LobbyRequest struct {
 
 func (x *LobbyRequest) Reset() {
 	*x = LobbyRequest{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3279,7 @@ func (x *LobbyRequest) String() string {
 func (*LobbyRequest) ProtoMessage() {}
 
 func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3292,7 @@ func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRequest.ProtoReflect.Descriptor instead.
 func (*LobbyRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LobbyRequest) GetRoomId() string {
@@ -3298,7 +3352,7 @@ type LobbyRoster struct {
 
 func (x *LobbyRoster) Reset() {
 	*x = LobbyRoster{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3364,7 @@ func (x *LobbyRoster) String() string {
 func (*LobbyRoster) ProtoMessage() {}
 
 func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3377,7 @@ func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRoster.ProtoReflect.Descriptor instead.
 func (*LobbyRoster) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LobbyRoster) GetRequestId() uint32 {
@@ -3423,7 +3477,7 @@ type LobbyBundle struct {
 
 func (x *LobbyBundle) Reset() {
 	*x = LobbyBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3489,7 @@ func (x *LobbyBundle) String() string {
 func (*LobbyBundle) ProtoMessage() {}
 
 func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3502,7 @@ func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyBundle.ProtoReflect.Descriptor instead.
 func (*LobbyBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LobbyBundle) GetReplicaId() uint64 {
@@ -3476,7 +3530,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3542,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3555,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecipientQuery) GetMembershipIds() [][]byte {
@@ -3522,7 +3576,7 @@ type RecipientList struct {
 
 func (x *RecipientList) Reset() {
 	*x = RecipientList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3588,7 @@ func (x *RecipientList) String() string {
 func (*RecipientList) ProtoMessage() {}
 
 func (x *RecipientList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3601,7 @@ func (x *RecipientList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientList.ProtoReflect.Descriptor instead.
 func (*RecipientList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecipientList) GetRequestId() uint32 {
@@ -3579,7 +3633,7 @@ type MessagePeer struct {
 
 func (x *MessagePeer) Reset() {
 	*x = MessagePeer{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3645,7 @@ func (x *MessagePeer) String() string {
 func (*MessagePeer) ProtoMessage() {}
 
 func (x *MessagePeer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3658,7 @@ func (x *MessagePeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagePeer.ProtoReflect.Descriptor instead.
 func (*MessagePeer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{38}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MessagePeer) GetMember() *Member {
@@ -3646,7 +3700,7 @@ type MessageBundle struct {
 
 func (x *MessageBundle) Reset() {
 	*x = MessageBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3712,7 @@ func (x *MessageBundle) String() string {
 func (*MessageBundle) ProtoMessage() {}
 
 func (x *MessageBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3725,7 @@ func (x *MessageBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageBundle.ProtoReflect.Descriptor instead.
 func (*MessageBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{39}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MessageBundle) GetSequence() uint64 {
@@ -3713,7 +3767,7 @@ type MessageDelivery struct {
 
 func (x *MessageDelivery) Reset() {
 	*x = MessageDelivery{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3779,7 @@ func (x *MessageDelivery) String() string {
 func (*MessageDelivery) ProtoMessage() {}
 
 func (x *MessageDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3792,7 @@ func (x *MessageDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageDelivery.ProtoReflect.Descriptor instead.
 func (*MessageDelivery) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{40}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MessageDelivery) GetMessages() []*SealedMessage {
@@ -3768,7 +3822,7 @@ type SealedMessage struct {
 
 func (x *SealedMessage) Reset() {
 	*x = SealedMessage{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	mi := &file_rollcall_v1_device_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3834,7 @@ func (x *SealedMessage) String() string {
 func (*SealedMessage) ProtoMessage() {}
 
 func (x *SealedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	mi := &file_rollcall_v1_device_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3847,7 @@ func (x *SealedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedMessage.ProtoReflect.Descriptor instead.
 func (*SealedMessage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{41}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SealedMessage) GetSender() *MessagePeer {
@@ -3835,7 +3889,7 @@ type MessageAcknowledgement struct {
 
 func (x *MessageAcknowledgement) Reset() {
 	*x = MessageAcknowledgement{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[42]
+	mi := &file_rollcall_v1_device_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3901,7 @@ func (x *MessageAcknowledgement) String() string {
 func (*MessageAcknowledgement) ProtoMessage() {}
 
 func (x *MessageAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[42]
+	mi := &file_rollcall_v1_device_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3914,7 @@ func (x *MessageAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageAcknowledgement.ProtoReflect.Descriptor instead.
 func (*MessageAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{42}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MessageAcknowledgement) GetReceipts() []*MessageReceipt {
@@ -3883,7 +3937,7 @@ type MessageReceipt struct {
 
 func (x *MessageReceipt) Reset() {
 	*x = MessageReceipt{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[43]
+	mi := &file_rollcall_v1_device_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +3949,7 @@ func (x *MessageReceipt) String() string {
 func (*MessageReceipt) ProtoMessage() {}
 
 func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[43]
+	mi := &file_rollcall_v1_device_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +3962,7 @@ func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageReceipt.ProtoReflect.Descriptor instead.
 func (*MessageReceipt) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{43}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MessageReceipt) GetPeerPrefix() uint64 {
@@ -3964,15 +4018,14 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x17message_acknowledgement\x18> \x01(\v2#.rollcall.v1.MessageAcknowledgementH\x00R\x16messageAcknowledgement\x127\n" +
 	"\n" +
 	"pin_report\x18P \x01(\v2\x16.rollcall.v1.PinReportH\x00R\tpinReportB\x06\n" +
-	"\x04body\"\xb3\x02\n" +
+	"\x04body\"\x88\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
 	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\x12-\n" +
 	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\x12I\n" +
-	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\x12)\n" +
-	"\x10accepts_redirect\x18\x14 \x01(\bR\x0facceptsRedirect\x12%\n" +
-	"\x0eenforces_stage\x18- \x01(\bR\renforcesStage\"\x8b\a\n" +
+	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\x12%\n" +
+	"\x0eenforces_stage\x18- \x01(\bR\renforcesStage\"\xa4\a\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -4001,7 +4054,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x0faccepts_buckets\x18\x15 \x01(\bR\x0eacceptsBuckets\x12'\n" +
 	"\x0fprefers_summary\x18\x1e \x01(\bR\x0eprefersSummary\x12,\n" +
 	"\x12accepts_room_state\x18< \x01(\bR\x10acceptsRoomState\x12)\n" +
-	"\x10accepts_messages\x18I \x01(\bR\x0facceptsMessages\"?\n" +
+	"\x10accepts_messages\x18I \x01(\bR\x0facceptsMessages\x12\x17\n" +
+	"\ais_move\x18Z \x01(\bR\x06isMove\"?\n" +
 	"\n" +
 	"WriteEpoch\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x14\n" +
@@ -4063,7 +4117,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x15heartbeat_interval_ms\x18\n" +
 	" \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
 	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\x12%\n" +
-	"\x0eis_unsolicited\x18\v \x01(\bR\risUnsolicited\"\xb5\b\n" +
+	"\x0eis_unsolicited\x18\v \x01(\bR\risUnsolicited\"\xf4\b\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -4082,7 +4136,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"resumeMark\x12'\n" +
 	"\x0erejoin_context\x18\v \x01(\fH\x00R\rrejoinContext\x124\n" +
 	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeList\x12=\n" +
-	"\flobby_roster\x18\r \x01(\v2\x18.rollcall.v1.LobbyRosterH\x00R\vlobbyRoster\x12:\n" +
+	"\flobby_roster\x18\r \x01(\v2\x18.rollcall.v1.LobbyRosterH\x00R\vlobbyRoster\x12=\n" +
+	"\fmove_request\x18\x14 \x01(\v2\x18.rollcall.v1.MoveRequestH\x00R\vmoveRequest\x12:\n" +
 	"\vroster_page\x18\x1e \x01(\v2\x17.rollcall.v1.RosterPageH\x00R\n" +
 	"rosterPage\x12:\n" +
 	"\vstage_state\x18- \x01(\v2\x17.rollcall.v1.StageStateH\x00R\n" +
@@ -4108,7 +4163,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\thas_stage\x18- \x01(\bR\bhasStage\x12&\n" +
 	"\x0fhas_pin_reports\x18P \x01(\bR\rhasPinReports\"'\n" +
 	"\bNodeList\x12\x1b\n" +
-	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"\xde\x03\n" +
+	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"\r\n" +
+	"\vMoveRequest\"\xde\x03\n" +
 	"\tRoomState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreator\x18\x02 \x01(\tR\acreator\x122\n" +
@@ -4286,7 +4342,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_device_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(HandChange)(0),                // 0: rollcall.v1.HandChange
 	(*ClientFrame)(nil),            // 1: rollcall.v1.ClientFrame
@@ -4308,44 +4364,45 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ServerMessage)(nil),          // 17: rollcall.v1.ServerMessage
 	(*Welcome)(nil),                // 18: rollcall.v1.Welcome
 	(*NodeList)(nil),               // 19: rollcall.v1.NodeList
-	(*RoomState)(nil),              // 20: rollcall.v1.RoomState
-	(*ResumeMark)(nil),             // 21: rollcall.v1.ResumeMark
-	(*Reply)(nil),                  // 22: rollcall.v1.Reply
-	(*Member)(nil),                 // 23: rollcall.v1.Member
-	(*StageState)(nil),             // 24: rollcall.v1.StageState
-	(*Confirmation)(nil),           // 25: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),          // 26: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),         // 27: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),            // 28: rollcall.v1.RosterDelta
-	(*Removal)(nil),                // 29: rollcall.v1.Removal
-	(*MembershipEnded)(nil),        // 30: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),         // 31: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),           // 32: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),         // 33: rollcall.v1.MemberIdentity
-	(*LobbyRequest)(nil),           // 34: rollcall.v1.LobbyRequest
-	(*LobbyRoster)(nil),            // 35: rollcall.v1.LobbyRoster
-	(*LobbyBundle)(nil),            // 36: rollcall.v1.LobbyBundle
-	(*RecipientQuery)(nil),         // 37: rollcall.v1.RecipientQuery
-	(*RecipientList)(nil),          // 38: rollcall.v1.RecipientList
-	(*MessagePeer)(nil),            // 39: rollcall.v1.MessagePeer
-	(*MessageBundle)(nil),          // 40: rollcall.v1.MessageBundle
-	(*MessageDelivery)(nil),        // 41: rollcall.v1.MessageDelivery
-	(*SealedMessage)(nil),          // 42: rollcall.v1.SealedMessage
-	(*MessageAcknowledgement)(nil), // 43: rollcall.v1.MessageAcknowledgement
-	(*MessageReceipt)(nil),         // 44: rollcall.v1.MessageReceipt
-	nil,                            // 45: rollcall.v1.RoomState.SettingsEntry
-	nil,                            // 46: rollcall.v1.RoomState.ModeratorLevelsEntry
-	(*Stamp)(nil),                  // 47: rollcall.v1.Stamp
-	(*Error)(nil),                  // 48: rollcall.v1.Error
-	(JoinRule)(0),                  // 49: rollcall.v1.JoinRule
-	(*Receipt)(nil),                // 50: rollcall.v1.Receipt
-	(MemberKind)(0),                // 51: rollcall.v1.MemberKind
-	(StageRole)(0),                 // 52: rollcall.v1.StageRole
-	(LeaveReason)(0),               // 53: rollcall.v1.LeaveReason
-	(*Denial)(nil),                 // 54: rollcall.v1.Denial
+	(*MoveRequest)(nil),            // 20: rollcall.v1.MoveRequest
+	(*RoomState)(nil),              // 21: rollcall.v1.RoomState
+	(*ResumeMark)(nil),             // 22: rollcall.v1.ResumeMark
+	(*Reply)(nil),                  // 23: rollcall.v1.Reply
+	(*Member)(nil),                 // 24: rollcall.v1.Member
+	(*StageState)(nil),             // 25: rollcall.v1.StageState
+	(*Confirmation)(nil),           // 26: rollcall.v1.Confirmation
+	(*RosterVersion)(nil),          // 27: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),         // 28: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),            // 29: rollcall.v1.RosterDelta
+	(*Removal)(nil),                // 30: rollcall.v1.Removal
+	(*MembershipEnded)(nil),        // 31: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),         // 32: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),           // 33: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),         // 34: rollcall.v1.MemberIdentity
+	(*LobbyRequest)(nil),           // 35: rollcall.v1.LobbyRequest
+	(*LobbyRoster)(nil),            // 36: rollcall.v1.LobbyRoster
+	(*LobbyBundle)(nil),            // 37: rollcall.v1.LobbyBundle
+	(*RecipientQuery)(nil),         // 38: rollcall.v1.RecipientQuery
+	(*RecipientList)(nil),          // 39: rollcall.v1.RecipientList
+	(*MessagePeer)(nil),            // 40: rollcall.v1.MessagePeer
+	(*MessageBundle)(nil),          // 41: rollcall.v1.MessageBundle
+	(*MessageDelivery)(nil),        // 42: rollcall.v1.MessageDelivery
+	(*SealedMessage)(nil),          // 43: rollcall.v1.SealedMessage
+	(*MessageAcknowledgement)(nil), // 44: rollcall.v1.MessageAcknowledgement
+	(*MessageReceipt)(nil),         // 45: rollcall.v1.MessageReceipt
+	nil,                            // 46: rollcall.v1.RoomState.SettingsEntry
+	nil,                            // 47: rollcall.v1.RoomState.ModeratorLevelsEntry
+	(*Stamp)(nil),                  // 48: rollcall.v1.Stamp
+	(*Error)(nil),                  // 49: rollcall.v1.Error
+	(JoinRule)(0),                  // 50: rollcall.v1.JoinRule
+	(*Receipt)(nil),                // 51: rollcall.v1.Receipt
+	(MemberKind)(0),                // 52: rollcall.v1.MemberKind
+	(StageRole)(0),                 // 53: rollcall.v1.StageRole
+	(LeaveReason)(0),               // 54: rollcall.v1.LeaveReason
+	(*Denial)(nil),                 // 55: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	47, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	48, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	2,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	3,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	4,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -4356,69 +4413,70 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	10, // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	11, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	12, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	34, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
-	36, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
+	35, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
+	37, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
 	14, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
-	37, // 14: rollcall.v1.ClientMessage.recipient_query:type_name -> rollcall.v1.RecipientQuery
-	40, // 15: rollcall.v1.ClientMessage.message_bundle:type_name -> rollcall.v1.MessageBundle
-	43, // 16: rollcall.v1.ClientMessage.message_acknowledgement:type_name -> rollcall.v1.MessageAcknowledgement
+	38, // 14: rollcall.v1.ClientMessage.recipient_query:type_name -> rollcall.v1.RecipientQuery
+	41, // 15: rollcall.v1.ClientMessage.message_bundle:type_name -> rollcall.v1.MessageBundle
+	44, // 16: rollcall.v1.ClientMessage.message_acknowledgement:type_name -> rollcall.v1.MessageAcknowledgement
 	13, // 17: rollcall.v1.ClientMessage.pin_report:type_name -> rollcall.v1.PinReport
-	26, // 18: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	27, // 18: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
 	5,  // 19: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
 	0,  // 20: rollcall.v1.Update.hand:type_name -> rollcall.v1.HandChange
-	23, // 21: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
-	47, // 22: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	24, // 21: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
+	48, // 22: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
 	17, // 23: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
 	18, // 24: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	22, // 25: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	27, // 26: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	28, // 27: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	30, // 28: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	31, // 29: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	23, // 25: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	28, // 26: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	29, // 27: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	31, // 28: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	32, // 29: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
 	10, // 30: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	32, // 31: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	48, // 32: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	21, // 33: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	33, // 31: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	49, // 32: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	22, // 33: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
 	19, // 34: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
-	35, // 35: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
-	15, // 36: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
-	24, // 37: rollcall.v1.ServerMessage.stage_state:type_name -> rollcall.v1.StageState
-	20, // 38: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
-	38, // 39: rollcall.v1.ServerMessage.recipient_list:type_name -> rollcall.v1.RecipientList
-	41, // 40: rollcall.v1.ServerMessage.message_delivery:type_name -> rollcall.v1.MessageDelivery
-	49, // 41: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
-	45, // 42: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
-	46, // 43: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
-	50, // 44: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	48, // 45: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	51, // 46: rollcall.v1.Member.kind:type_name -> rollcall.v1.MemberKind
-	52, // 47: rollcall.v1.Member.stage_role:type_name -> rollcall.v1.StageRole
-	23, // 48: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	25, // 49: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	26, // 50: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	29, // 51: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	23, // 52: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	25, // 53: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	53, // 54: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	53, // 55: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	54, // 56: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	33, // 57: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	26, // 58: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
-	23, // 59: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
-	25, // 60: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
-	26, // 61: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
-	9,  // 62: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
-	39, // 63: rollcall.v1.RecipientList.recipients:type_name -> rollcall.v1.MessagePeer
-	23, // 64: rollcall.v1.MessagePeer.member:type_name -> rollcall.v1.Member
-	42, // 65: rollcall.v1.MessageDelivery.messages:type_name -> rollcall.v1.SealedMessage
-	44, // 66: rollcall.v1.MessageDelivery.receipts:type_name -> rollcall.v1.MessageReceipt
-	39, // 67: rollcall.v1.SealedMessage.sender:type_name -> rollcall.v1.MessagePeer
-	44, // 68: rollcall.v1.MessageAcknowledgement.receipts:type_name -> rollcall.v1.MessageReceipt
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	36, // 35: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
+	20, // 36: rollcall.v1.ServerMessage.move_request:type_name -> rollcall.v1.MoveRequest
+	15, // 37: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
+	25, // 38: rollcall.v1.ServerMessage.stage_state:type_name -> rollcall.v1.StageState
+	21, // 39: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
+	39, // 40: rollcall.v1.ServerMessage.recipient_list:type_name -> rollcall.v1.RecipientList
+	42, // 41: rollcall.v1.ServerMessage.message_delivery:type_name -> rollcall.v1.MessageDelivery
+	50, // 42: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
+	46, // 43: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
+	47, // 44: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
+	51, // 45: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	49, // 46: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	52, // 47: rollcall.v1.Member.kind:type_name -> rollcall.v1.MemberKind
+	53, // 48: rollcall.v1.Member.stage_role:type_name -> rollcall.v1.StageRole
+	24, // 49: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	26, // 50: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	27, // 51: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	30, // 52: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	24, // 53: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	26, // 54: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	54, // 55: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	54, // 56: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	55, // 57: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	34, // 58: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	27, // 59: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
+	24, // 60: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
+	26, // 61: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
+	27, // 62: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
+	9,  // 63: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
+	40, // 64: rollcall.v1.RecipientList.recipients:type_name -> rollcall.v1.MessagePeer
+	24, // 65: rollcall.v1.MessagePeer.member:type_name -> rollcall.v1.Member
+	43, // 66: rollcall.v1.MessageDelivery.messages:type_name -> rollcall.v1.SealedMessage
+	45, // 67: rollcall.v1.MessageDelivery.receipts:type_name -> rollcall.v1.MessageReceipt
+	40, // 68: rollcall.v1.SealedMessage.sender:type_name -> rollcall.v1.MessagePeer
+	45, // 69: rollcall.v1.MessageAcknowledgement.receipts:type_name -> rollcall.v1.MessageReceipt
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -4460,13 +4518,14 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_RejoinContext)(nil),
 		(*ServerMessage_NodeList)(nil),
 		(*ServerMessage_LobbyRoster)(nil),
+		(*ServerMessage_MoveRequest)(nil),
 		(*ServerMessage_RosterPage)(nil),
 		(*ServerMessage_StageState)(nil),
 		(*ServerMessage_RoomState)(nil),
 		(*ServerMessage_RecipientList)(nil),
 		(*ServerMessage_MessageDelivery)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[21].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[22].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),
 		(*Reply_Error)(nil),
 	}
@@ -4476,7 +4535,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,24 +66,6 @@ test("a redial avoids the lost node under its own URL", async (context) => {
   assert.equal(sockets[1]?.url, "wss://node2.example/v1/device");
 });
 
-test("only the first connection follows a redirect at once", async (context) => {
-  context.mock.method(Math, "random", () => 0.9);
-  const { clock, sockets } = await startTransport({});
-  const redirect = {
-    nodeUrls: ["https://node1.example", "https://node2.example"],
-    ownNodeUrl: "https://node1.example",
-  };
-  for (const index of [0, 1]) {
-    sockets[index]?.dispatchEvent(new Event("open"));
-    await clock.advance(0);
-    sockets[index]?.deliver({ case: "error", value: { code: ErrorCode.UNAVAILABLE, redirect } });
-    sockets[index]?.dispatchEvent(new Event("close"));
-    await clock.advance(0.01 * second);
-    assert.equal(sockets.length, 2);
-  }
-  assert.equal(sockets[1]?.url, "wss://node2.example/v1/device");
-});
-
 test("a redial skips a hung node that other calls have moved to the front", async () => {
   const serverUrls = new ServerUrls(options.serverUrl, ["https://b.example"]);
   const { clock, sockets } = await startTransport({ serverUrls });

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/common.proto.
  */
 export const file_rollcall_v1_common: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9jb21tb24ucHJvdG8SC3JvbGxjYWxsLnYxIjIKBVN0YW1wEhIKCnNlbnRfYXRfdXMYASABKAMSFQoNbm90X2JlZm9yZV91cxgCIAEoAyKkAQoFRXJyb3ISJAoEY29kZRgBIAEoDjIWLnJvbGxjYWxsLnYxLkVycm9yQ29kZRIPCgdtZXNzYWdlGAIgASgJEhYKDnJldHJ5X2FmdGVyX21zGAMgASgNEiMKBmRlbmlhbBgEIAEoCzITLnJvbGxjYWxsLnYxLkRlbmlhbBInCghyZWRpcmVjdBgUIAEoCzIVLnJvbGxjYWxsLnYxLlJlZGlyZWN0IjMKCFJlZGlyZWN0EhEKCW5vZGVfdXJscxgBIAMoCRIUCgxvd25fbm9kZV91cmwYAiABKAkiVwoGRGVuaWFsEicKBWNhdXNlGAEgASgOMhgucm9sbGNhbGwudjEuRGVuaWFsQ2F1c2USFAoMbW9kZXJhdG9yX2lkGAIgASgJEg4KBnJlYXNvbhgDIAEoCSJjCgdSZWNlaXB0EhAKCGV2ZW50X2lkGAEgASgMEhMKC2lzX21pcnJvcmVkGAIgASgIEjEKCm1vZGVyYXRpb24YAyABKAsyHS5yb2xsY2FsbC52MS5Nb2RlcmF0aW9uUmVzdWx0IlsKEE1vZGVyYXRpb25SZXN1bHQSEAoIdXNlcl9pZHMYASADKAkSFQoNaXNfa25vd25fdXNlchgCIAEoCBIeChZlbmRlZF9tZW1iZXJzaGlwX2NvdW50GAMgASgNKoADCglFcnJvckNvZGUSGgoWRVJST1JfQ09ERV9VTlNQRUNJRklFRBAAEh8KG0VSUk9SX0NPREVfSU5WQUxJRF9BUkdVTUVOVBABEh4KGkVSUk9SX0NPREVfVU5BVVRIRU5USUNBVEVEEAISHAoYRVJST1JfQ09ERV9UT0tFTl9FWFBJUkVEEAMSGAoURVJST1JfQ09ERV9GT1JCSURERU4QBBIYChRFUlJPUl9DT0RFX05PVF9GT1VORBAFEhoKFkVSUk9SX0NPREVfTk9UX0lOX0NBTEwQBhIYChRFUlJPUl9DT0RFX1RPT19MQVJHRRAHEh0KGUVSUk9SX0NPREVfTElNSVRfRVhDRUVERUQQCBIbChdFUlJPUl9DT0RFX1JBVEVfTElNSVRFRBAJEhoKFkVSUk9SX0NPREVfVU5BVkFJTEFCTEUQChIdChlFUlJPUl9DT0RFX1NUT1JBR0VfRkFJTEVEEAsSFwoTRVJST1JfQ09ERV9JTlRFUk5BTBAMKvIDCgtEZW5pYWxDYXVzZRIcChhERU5JQUxfQ0FVU0VfVU5TUEVDSUZJRUQQABIXChNERU5JQUxfQ0FVU0VfQkFOTkVEEAESFwoTREVOSUFMX0NBVVNFX0tJQ0tFRBACEhoKFkRFTklBTF9DQVVTRV9MRUZUX1JPT00QAxIcChhERU5JQUxfQ0FVU0VfTk9UX0lOVklURUQQBBIaChZERU5JQUxfQ0FVU0VfU1VTUEVOREVEEAUSHwobREVOSUFMX0NBVVNFX0RFVklDRV9SRVZPS0VEEAYSJAogREVOSUFMX0NBVVNFX1JFTU9WRURfQllfT1BFUkFUT1IQBxIcChhERU5JQUxfQ0FVU0VfQ0FMTF9DTE9TRUQQLRIbChdERU5JQUxfQ0FVU0VfTVVTVF9LTk9DSxAyEh4KGkRFTklBTF9DQVVTRV9LTk9DS19SRUZVU0VEEDMSHwobREVOSUFMX0NBVVNFX0dVRVNUU19SRUZVU0VEEDQSHQoZREVOSUFMX0NBVVNFX0xJTktfSU5WQUxJRBA1Eh0KGURFTklBTF9DQVVTRV9MSU5LX0VYUElSRUQQNhIdChlERU5JQUxfQ0FVU0VfTElOS19SRVZPS0VEEDcSHQoZREVOSUFMX0NBVVNFX0xJTktfVVNFRF9VUBA4YgZwcm90bzM");
+  fileDesc("Chhyb2xsY2FsbC92MS9jb21tb24ucHJvdG8SC3JvbGxjYWxsLnYxIjIKBVN0YW1wEhIKCnNlbnRfYXRfdXMYASABKAMSFQoNbm90X2JlZm9yZV91cxgCIAEoAyJ7CgVFcnJvchIkCgRjb2RlGAEgASgOMhYucm9sbGNhbGwudjEuRXJyb3JDb2RlEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SIwoGZGVuaWFsGAQgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlcKBkRlbmlhbBInCgVjYXVzZRgBIAEoDjIYLnJvbGxjYWxsLnYxLkRlbmlhbENhdXNlEhQKDG1vZGVyYXRvcl9pZBgCIAEoCRIOCgZyZWFzb24YAyABKAkiYwoHUmVjZWlwdBIQCghldmVudF9pZBgBIAEoDBITCgtpc19taXJyb3JlZBgCIAEoCBIxCgptb2RlcmF0aW9uGAMgASgLMh0ucm9sbGNhbGwudjEuTW9kZXJhdGlvblJlc3VsdCJbChBNb2RlcmF0aW9uUmVzdWx0EhAKCHVzZXJfaWRzGAEgAygJEhUKDWlzX2tub3duX3VzZXIYAiABKAgSHgoWZW5kZWRfbWVtYmVyc2hpcF9jb3VudBgDIAEoDSqAAwoJRXJyb3JDb2RlEhoKFkVSUk9SX0NPREVfVU5TUEVDSUZJRUQQABIfChtFUlJPUl9DT0RFX0lOVkFMSURfQVJHVU1FTlQQARIeChpFUlJPUl9DT0RFX1VOQVVUSEVOVElDQVRFRBACEhwKGEVSUk9SX0NPREVfVE9LRU5fRVhQSVJFRBADEhgKFEVSUk9SX0NPREVfRk9SQklEREVOEAQSGAoURVJST1JfQ09ERV9OT1RfRk9VTkQQBRIaChZFUlJPUl9DT0RFX05PVF9JTl9DQUxMEAYSGAoURVJST1JfQ09ERV9UT09fTEFSR0UQBxIdChlFUlJPUl9DT0RFX0xJTUlUX0VYQ0VFREVEEAgSGwoXRVJST1JfQ09ERV9SQVRFX0xJTUlURUQQCRIaChZFUlJPUl9DT0RFX1VOQVZBSUxBQkxFEAoSHQoZRVJST1JfQ09ERV9TVE9SQUdFX0ZBSUxFRBALEhcKE0VSUk9SX0NPREVfSU5URVJOQUwQDCryAwoLRGVuaWFsQ2F1c2USHAoYREVOSUFMX0NBVVNFX1VOU1BFQ0lGSUVEEAASFwoTREVOSUFMX0NBVVNFX0JBTk5FRBABEhcKE0RFTklBTF9DQVVTRV9LSUNLRUQQAhIaChZERU5JQUxfQ0FVU0VfTEVGVF9ST09NEAMSHAoYREVOSUFMX0NBVVNFX05PVF9JTlZJVEVEEAQSGgoWREVOSUFMX0NBVVNFX1NVU1BFTkRFRBAFEh8KG0RFTklBTF9DQVVTRV9ERVZJQ0VfUkVWT0tFRBAGEiQKIERFTklBTF9DQVVTRV9SRU1PVkVEX0JZX09QRVJBVE9SEAcSHAoYREVOSUFMX0NBVVNFX0NBTExfQ0xPU0VEEC0SGwoXREVOSUFMX0NBVVNFX01VU1RfS05PQ0sQMhIeChpERU5JQUxfQ0FVU0VfS05PQ0tfUkVGVVNFRBAzEh8KG0RFTklBTF9DQVVTRV9HVUVTVFNfUkVGVVNFRBA0Eh0KGURFTklBTF9DQVVTRV9MSU5LX0lOVkFMSUQQNRIdChlERU5JQUxfQ0FVU0VfTElOS19FWFBJUkVEEDYSHQoZREVOSUFMX0NBVVNFX0xJTktfUkVWT0tFRBA3Eh0KGURFTklBTF9DQVVTRV9MSU5LX1VTRURfVVAQOGIGcHJvdG8z");
 
 /**
  * Stamp dates a message without comparing clocks. Both fields are microseconds on a monotonic
@@ -69,13 +69,6 @@ export type Error = Message<"rollcall.v1.Error"> & {
    * @generated from field: rollcall.v1.Denial denial = 4;
    */
   denial?: Denial | undefined;
-
-  /**
-   * With UNAVAILABLE, in answer to a Hello with `accepts_redirect`.
-   *
-   * @generated from field: rollcall.v1.Redirect redirect = 20;
-   */
-  redirect?: Redirect | undefined;
 };
 
 /**
@@ -84,30 +77,6 @@ export type Error = Message<"rollcall.v1.Error"> & {
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_common, 1);
-
-/**
- * Redirect asks a device to dial again at once, and another node first. Its fields are those of Welcome.
- *
- * @generated from message rollcall.v1.Redirect
- */
-export type Redirect = Message<"rollcall.v1.Redirect"> & {
-  /**
-   * @generated from field: repeated string node_urls = 1;
-   */
-  nodeUrls: string[];
-
-  /**
-   * @generated from field: string own_node_url = 2;
-   */
-  ownNodeUrl: string;
-};
-
-/**
- * Describes the message rollcall.v1.Redirect.
- * Use `create(RedirectSchema)` to create a new message.
- */
-export const RedirectSchema: GenMessage<Redirect> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_common, 2);
 
 /**
  * Denial says why a device was removed from a call or may not join it.
@@ -138,7 +107,7 @@ export type Denial = Message<"rollcall.v1.Denial"> & {
  * Use `create(DenialSchema)` to create a new message.
  */
 export const DenialSchema: GenMessage<Denial> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_common, 3);
+  messageDesc(file_rollcall_v1_common, 2);
 
 /**
  * Receipt acknowledges a change that is on the home server's disk.
@@ -173,7 +142,7 @@ export type Receipt = Message<"rollcall.v1.Receipt"> & {
  * Use `create(ReceiptSchema)` to create a new message.
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_common, 4);
+  messageDesc(file_rollcall_v1_common, 3);
 
 /**
  * ModerationResult says whom a request affected.
@@ -208,7 +177,7 @@ export type ModerationResult = Message<"rollcall.v1.ModerationResult"> & {
  * Use `create(ModerationResultSchema)` to create a new message.
  */
 export const ModerationResultSchema: GenMessage<ModerationResult> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_common, 5);
+  messageDesc(file_rollcall_v1_common, 4);
 
 /**
  * @generated from enum rollcall.v1.ErrorCode

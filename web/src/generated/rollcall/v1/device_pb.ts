@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsEGCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAEjYKD3JlY2lwaWVudF9xdWVyeRg8IAEoCzIbLnJvbGxjYWxsLnYxLlJlY2lwaWVudFF1ZXJ5SAASNAoObWVzc2FnZV9idW5kbGUYPSABKAsyGi5yb2xsY2FsbC52MS5NZXNzYWdlQnVuZGxlSAASRgoXbWVzc2FnZV9hY2tub3dsZWRnZW1lbnQYPiABKAsyIy5yb2xsY2FsbC52MS5NZXNzYWdlQWNrbm93bGVkZ2VtZW50SAASLAoKcGluX3JlcG9ydBhQIAEoCzIWLnJvbGxjYWxsLnYxLlBpblJlcG9ydEgAQgYKBGJvZHkivQEKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCBIaChJhY2NlcHRzX2hlYXJ0YmVhdHMYBCABKAgSKQohYWNjZXB0c19mcmFnbWVudHNfd2l0aF9oZWFydGJlYXRzGAUgASgIEhgKEGFjY2VwdHNfcmVkaXJlY3QYFCABKAgSFgoOZW5mb3JjZXNfc3RhZ2UYLSABKAgizQQKBEpvaW4SDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhQKDGlkZW50aXR5X2tleRgDIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYBCABKAwSEQoJaXNfc2VuZGVyGAUgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYBiABKAwSEQoJaXNfcmVzdW1lGAcgASgIEhEKCWlzX3Jlam9pbhgIIAEoCBIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIWCg51bmNvbmZpcm1lZF9tcxgKIAEoDRIOCgZhZ2VfbXMYCyABKA0SGwoTcHJldmlvdXNfcHVibGljX2tleRgMIAEoDBIVCg1kZWNpZGVkX2F0X3VzGA0gASgDEjIKDnJvc3Rlcl92ZXJzaW9uGA8gASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIUCgxsZWFzZV9hZ2VfbXMYECABKA0SEgoKbWluX2FnZV9tcxgRIAEoDRIYChBkZXBhcnR1cmVfcHJvb2ZzGBIgAygGEiwKC3dyaXRlX2Vwb2NoGBMgASgLMhcucm9sbGNhbGwudjEuV3JpdGVFcG9jaBIWCg5yZWpvaW5fY29udGV4dBgUIAEoDBIXCg9hY2NlcHRzX2J1Y2tldHMYFSABKAgSFwoPcHJlZmVyc19zdW1tYXJ5GB4gASgIEhoKEmFjY2VwdHNfcm9vbV9zdGF0ZRg8IAEoCBIYChBhY2NlcHRzX21lc3NhZ2VzGEkgASgIIi4KCldyaXRlRXBvY2gSEQoJY2xpZW50X2lkGAEgASgJEg0KBWVwb2NoGAIgASgEIlwKBlVwZGF0ZRIRCglpc19zZW5kZXIYASABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgCIAEoDBIlCgRoYW5kGC0gASgOMhcucm9sbGNhbGwudjEuSGFuZENoYW5nZSJACgVMZWF2ZRIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSEgoKbWF5X3Jlam9pbhgDIAEoCCILCglLZWVwQWxpdmUitQEKCUtleUJ1bmRsZRIRCglrZXlfaW5kZXgYASABKAQSEgoKcmVjaXBpZW50cxgCIAMoDRITCgtjaXBoZXJ0ZXh0cxgDIAEoDBIRCglyZXBvcnRfaWQYBCABKA0SGAoQY2FuX2RlZmVyX3JlcG9ydBgFIAEoCBIUCgxidWNrZXRfc2l6ZXMYBiADKA0SFwoPZW5yb2xtZW50X2NvdW50GAcgASgNEhAKCHNsYWNrX21zGAggASgNIjUKCktleVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIWCg5pc19jb25kaXRpb25hbBgCIAEoCCInChJLZXlBY2tub3dsZWRnZW1lbnQSEQoJa2V5X2NvdW50GAEgASgEIiIKD0lkZW50aXR5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNIiUKCVBpblJlcG9ydBIYChByZWplY3RlZF9tZW1iZXJzGAEgAygNIlwKC1Jvc3RlclF1ZXJ5Eg4KBnNlYXJjaBgBIAEoCRIVCg1hZnRlcl91c2VyX2lkGAIgASgJEhcKD2FmdGVyX2RldmljZV9pZBgDIAEoCRINCgVsaW1pdBgEIAEoDSJuCgpSb3N0ZXJQYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SJAoHbWVtYmVycxgCIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIQCghoYXNfbW9yZRgDIAEoCBIUCgxsaXN0ZWRfYXRfdXMYBCABKAMisQIKC1NlcnZlckZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5TZXJ2ZXJNZXNzYWdlEgwKBGtleXMYAyABKAwSGAoQYWNrbm93bGVkZ2Vfa2V5cxgEIAEoCBIPCgdwYWNlX21zGAUgASgNEhoKEnJlZGlhbF9pbnRlcnZhbF9tcxgGIAEoDRIQCghmcmFnbWVudBgHIAEoDBIYChBpc19sYXN0X2ZyYWdtZW50GAggASgIEh0KFWhlYXJ0YmVhdF9pbnRlcnZhbF9tcxgKIAEoDRIZChFoYXNfc2hvcnRfcmVjb3JkcxgJIAEoCBIWCg5pc191bnNvbGljaXRlZBgLIAEoCCLfBgoNU2VydmVyTWVzc2FnZRInCgd3ZWxjb21lGAEgASgLMhQucm9sbGNhbGwudjEuV2VsY29tZUgAEiMKBXJlcGx5GAIgASgLMhIucm9sbGNhbGwudjEuUmVwbHlIABIvCghzbmFwc2hvdBgDIAEoCzIbLnJvbGxjYWxsLnYxLlJvc3RlclNuYXBzaG90SAASKQoFZGVsdGEYBCABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJEZWx0YUgAEjgKEG1lbWJlcnNoaXBfZW5kZWQYBSABKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwRW5kZWRIABI2Cg9kZWxpdmVyeV9yZXBvcnQYBiABKAsyGy5yb2xsY2FsbC52MS5EZWxpdmVyeVJlcG9ydEgAEi4KC2tleV9yZXF1ZXN0GAcgASgLMhcucm9sbGNhbGwudjEuS2V5UmVxdWVzdEgAEi8KCmlkZW50aXRpZXMYCCABKAsyGS5yb2xsY2FsbC52MS5JZGVudGl0eUxpc3RIABIjCgVlcnJvchgJIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySAASLgoLcmVzdW1lX21hcmsYCiABKAsyFy5yb2xsY2FsbC52MS5SZXN1bWVNYXJrSAASGAoOcmVqb2luX2NvbnRleHQYCyABKAxIABIqCglub2RlX2xpc3QYDCABKAsyFS5yb2xsY2FsbC52MS5Ob2RlTGlzdEgAEjAKDGxvYmJ5X3Jvc3RlchgNIAEoCzIYLnJvbGxjYWxsLnYxLkxvYmJ5Um9zdGVySAASLgoLcm9zdGVyX3BhZ2UYHiABKAsyFy5yb2xsY2FsbC52MS5Sb3N0ZXJQYWdlSAASLgoLc3RhZ2Vfc3RhdGUYLSABKAsyFy5yb2xsY2FsbC52MS5TdGFnZVN0YXRlSAASLAoKcm9vbV9zdGF0ZRg8IAEoCzIWLnJvbGxjYWxsLnYxLlJvb21TdGF0ZUgAEjQKDnJlY2lwaWVudF9saXN0GEkgASgLMhoucm9sbGNhbGwudjEuUmVjaXBpZW50TGlzdEgAEjgKEG1lc3NhZ2VfZGVsaXZlcnkYSiABKAsyHC5yb2xsY2FsbC52MS5NZXNzYWdlRGVsaXZlcnlIAEIGCgRib2R5IogCCgdXZWxjb21lEg8KB3VzZXJfaWQYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkSEQoJbm9kZV91cmxzGAMgAygJEhQKDG93bl9ub2RlX3VybBgEIAEoCRIlCh1oYXNfY3Jvc3Nfb3JpZ2luX2hlYWx0aF9jaGVjaxgFIAEoCBIXCg9zZW5kc19mcmFnbWVudHMYBiABKAgSEwoLaGFzX2xvYmJpZXMYDyABKAgSFwoPaGFzX3NmdV90aWNrZXRzGCYgASgIEhQKDGhhc19tZXNzYWdlcxhJIAEoCBIRCgloYXNfc3RhZ2UYLSABKAgSFwoPaGFzX3Bpbl9yZXBvcnRzGFAgASgIIh0KCE5vZGVMaXN0EhEKCW5vZGVfdXJscxgBIAMoCSL0AgoJUm9vbVN0YXRlEgwKBG5hbWUYASABKAkSDwoHY3JlYXRvchgCIAEoCRIoCglqb2luX3J1bGUYAyABKA4yFS5yb2xsY2FsbC52MS5Kb2luUnVsZRIUCgxyb29tX3ZlcnNpb24YBCABKA0SNgoIc2V0dGluZ3MYBSADKAsyJC5yb2xsY2FsbC52MS5Sb29tU3RhdGUuU2V0dGluZ3NFbnRyeRJFChBtb2RlcmF0b3JfbGV2ZWxzGAYgAygLMisucm9sbGNhbGwudjEuUm9vbVN0YXRlLk1vZGVyYXRvckxldmVsc0VudHJ5EhEKCW93bl9sZXZlbBgHIAEoAxINCgVvd25lchgPIAEoCRovCg1TZXR0aW5nc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEaNgoUTW9kZXJhdG9yTGV2ZWxzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASIwCgpSZXN1bWVNYXJrEgwKBHRleHQYASABKAkSFAoMaXNfc3ViZG9tYWluGAIgASgIInMKBVJlcGx5EhIKCnJlcXVlc3RfaWQYASABKA0SJwoHcmVjZWlwdBgCIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHRIABIjCgVlcnJvchgDIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySABCCAoGcmVzdWx0IocCCgZNZW1iZXISDgoGaGFuZGxlGAEgASgNEg4KBm9yaWdpbhgCIAEoDRIPCgd1c2VyX2lkGAMgASgJEhEKCWRldmljZV9pZBgEIAEoCRISCgpwdWJsaWNfa2V5GAUgASgMEhEKCWlzX3NlbmRlchgGIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAcgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgIIAEoCBIMCgRuYW1lGA4gASgJEiUKBGtpbmQYDyABKA4yFy5yb2xsY2FsbC52MS5NZW1iZXJLaW5kEioKCnN0YWdlX3JvbGUYLSABKA4yFi5yb2xsY2FsbC52MS5TdGFnZVJvbGUiTgoKU3RhZ2VTdGF0ZRISCgpoYW5kX2NvdW50GAEgASgNEhUKDWhhbmRfcG9zaXRpb24YAiABKA0SFQoNcXVldWVfdmVyc2lvbhgDIAEoByJkCgxDb25maXJtYXRpb24SDgoGb3JpZ2luGAEgASgNEhcKD2NvbmZpcm1lZF9hdF91cxgCIAEoAxISCgpsaW5rX2Vwb2NoGAMgASgNEhcKD3JlZnVzZXNfYnVja2V0cxgEIAEoCCI0Cg1Sb3N0ZXJWZXJzaW9uEhIKCnJlcGxpY2FfaWQYASABKAYSDwoHY291bnRlchgCIAEoBCLZAQoOUm9zdGVyU25hcHNob3QSJAoHbWVtYmVycxgBIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAIgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhgKEGtlZXBfYWxpdmVfYXRfdXMYBCABKAMSEgoKaXNfc3VtbWFyeRgHIAEoCBIUCgxtZW1iZXJfY291bnQYCCABKA0ilgIKC1Jvc3RlckRlbHRhEiYKCHJlbW92YWxzGAEgAygLMhQucm9sbGNhbGwudjEuUmVtb3ZhbBIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAyADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SDwoHY291bnRlchgEIAEoBBIRCglpc19yZXN1bWUYBSABKAgSGAoQa2VlcF9hbGl2ZV9hdF91cxgGIAEoAxIUCgxtZW1iZXJfY291bnQYCCABKA0SGQoRZGVwYXJ0ZWRfcHJlZml4ZXMYCSADKAYSGAoQZGVwYXJ0dXJlX3Byb29mcxgKIAMoBiKMAQoHUmVtb3ZhbBIOCgZoYW5kbGUYASABKA0SKAoGcmVhc29uGAIgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFwoPY29uZmlybWVkX2F0X3VzGAMgASgDEhcKD2RlcGFydHVyZV9wcm9vZhgOIAEoBhIVCg1hcnJpdmVkX2F0X3VzGA8gASgDInQKD01lbWJlcnNoaXBFbmRlZBIoCgZyZWFzb24YASABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhISCgpwdWJsaWNfa2V5GAIgASgMEiMKBmRlbmlhbBgDIAEoCzITLnJvbGxjYWxsLnYxLkRlbmlhbCJRCg5EZWxpdmVyeVJlcG9ydBIRCglyZXBvcnRfaWQYASABKA0SDwoHb3JpZ2lucxgCIAMoDRIbChN1bmNvbmZpcm1lZF9tZW1iZXJzGAMgAygNIj8KDElkZW50aXR5TGlzdBIvCgppZGVudGl0aWVzGAEgAygLMhsucm9sbGNhbGwudjEuTWVtYmVySWRlbnRpdHkiUgoOTWVtYmVySWRlbnRpdHkSDgoGaGFuZGxlGAEgASgNEhQKDGlkZW50aXR5X2tleRgCIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYAyABKAwieAoMTG9iYnlSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSFwoPb21pdHNfbGlzdGVuZXJzGAIgASgIEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhEKCWhhc19uYW1lcxgEIAEoCCLPAgoLTG9iYnlSb3N0ZXISEgoKcmVxdWVzdF9pZBgBIAEoDRITCgtpc19jb21wbGV0ZRgCIAEoCBIXCg9yZW1vdmVkX2hhbmRsZXMYAyADKA0SJAoHbWVtYmVycxgEIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAUgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YBiABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDG1lbWJlcl9jb3VudBgHIAEoDRIRCgloYXNfbmFtZXMYCCABKAgSEAoIaXNfa25vd24YCSABKAgSEgoKb3duX29yaWdpbhgKIAEoDRIRCglpc19jbG9zZWQYLSABKAgSFwoPZm9yYmlkc19zZW5kaW5nGC4gASgIIkkKC0xvYmJ5QnVuZGxlEhIKCnJlcGxpY2FfaWQYASABKAYSJgoGYnVuZGxlGAIgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlIigKDlJlY2lwaWVudFF1ZXJ5EhYKDm1lbWJlcnNoaXBfaWRzGAEgAygMIlEKDVJlY2lwaWVudExpc3QSEgoKcmVxdWVzdF9pZBgBIAEoDRIsCgpyZWNpcGllbnRzGAIgAygLMhgucm9sbGNhbGwudjEuTWVzc2FnZVBlZXIiaAoLTWVzc2FnZVBlZXISIwoGbWVtYmVyGAEgASgLMhMucm9sbGNhbGwudjEuTWVtYmVyEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDBIYChBhY2NlcHRzX21lc3NhZ2VzGAQgASgIIm0KDU1lc3NhZ2VCdW5kbGUSEAoIc2VxdWVuY2UYASABKAQSGQoRaXNfZm9yX21vZGVyYXRvcnMYAiABKAgSGgoScmVjaXBpZW50X3ByZWZpeGVzGAMgAygGEhMKC2NpcGhlcnRleHRzGAQgASgMIm4KD01lc3NhZ2VEZWxpdmVyeRIsCghtZXNzYWdlcxgBIAMoCzIaLnJvbGxjYWxsLnYxLlNlYWxlZE1lc3NhZ2USLQoIcmVjZWlwdHMYAiADKAsyGy5yb2xsY2FsbC52MS5NZXNzYWdlUmVjZWlwdCJ6Cg1TZWFsZWRNZXNzYWdlEigKBnNlbmRlchgBIAEoCzIYLnJvbGxjYWxsLnYxLk1lc3NhZ2VQZWVyEhAKCHNlcXVlbmNlGAIgASgEEhkKEWlzX2Zvcl9tb2RlcmF0b3JzGAMgASgIEhIKCmNpcGhlcnRleHQYBCABKAwiRwoWTWVzc2FnZUFja25vd2xlZGdlbWVudBItCghyZWNlaXB0cxgBIAMoCzIbLnJvbGxjYWxsLnYxLk1lc3NhZ2VSZWNlaXB0IkQKDk1lc3NhZ2VSZWNlaXB0EhMKC3BlZXJfcHJlZml4GAEgASgGEhAKCHNlcXVlbmNlGAIgASgEEgsKA3RhZxgDIAEoDCpXCgpIYW5kQ2hhbmdlEhsKF0hBTkRfQ0hBTkdFX1VOU1BFQ0lGSUVEEAASFQoRSEFORF9DSEFOR0VfUkFJU0UQARIVChFIQU5EX0NIQU5HRV9MT1dFUhACYgZwcm90bzM", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsEGCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAEjYKD3JlY2lwaWVudF9xdWVyeRg8IAEoCzIbLnJvbGxjYWxsLnYxLlJlY2lwaWVudFF1ZXJ5SAASNAoObWVzc2FnZV9idW5kbGUYPSABKAsyGi5yb2xsY2FsbC52MS5NZXNzYWdlQnVuZGxlSAASRgoXbWVzc2FnZV9hY2tub3dsZWRnZW1lbnQYPiABKAsyIy5yb2xsY2FsbC52MS5NZXNzYWdlQWNrbm93bGVkZ2VtZW50SAASLAoKcGluX3JlcG9ydBhQIAEoCzIWLnJvbGxjYWxsLnYxLlBpblJlcG9ydEgAQgYKBGJvZHkiowEKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCBIaChJhY2NlcHRzX2hlYXJ0YmVhdHMYBCABKAgSKQohYWNjZXB0c19mcmFnbWVudHNfd2l0aF9oZWFydGJlYXRzGAUgASgIEhYKDmVuZm9yY2VzX3N0YWdlGC0gASgIIt4ECgRKb2luEg8KB3Jvb21faWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIUCgxpZGVudGl0eV9rZXkYAyABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAQgASgMEhEKCWlzX3NlbmRlchgFIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAYgASgMEhEKCWlzX3Jlc3VtZRgHIAEoCBIRCglpc19yZWpvaW4YCCABKAgSGQoRZGVwYXJ0ZWRfcHJlZml4ZXMYCSADKAYSFgoOdW5jb25maXJtZWRfbXMYCiABKA0SDgoGYWdlX21zGAsgASgNEhsKE3ByZXZpb3VzX3B1YmxpY19rZXkYDCABKAwSFQoNZGVjaWRlZF9hdF91cxgNIAEoAxIyCg5yb3N0ZXJfdmVyc2lvbhgPIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SFAoMbGVhc2VfYWdlX21zGBAgASgNEhIKCm1pbl9hZ2VfbXMYESABKA0SGAoQZGVwYXJ0dXJlX3Byb29mcxgSIAMoBhIsCgt3cml0ZV9lcG9jaBgTIAEoCzIXLnJvbGxjYWxsLnYxLldyaXRlRXBvY2gSFgoOcmVqb2luX2NvbnRleHQYFCABKAwSFwoPYWNjZXB0c19idWNrZXRzGBUgASgIEhcKD3ByZWZlcnNfc3VtbWFyeRgeIAEoCBIaChJhY2NlcHRzX3Jvb21fc3RhdGUYPCABKAgSGAoQYWNjZXB0c19tZXNzYWdlcxhJIAEoCBIPCgdpc19tb3ZlGFogASgIIi4KCldyaXRlRXBvY2gSEQoJY2xpZW50X2lkGAEgASgJEg0KBWVwb2NoGAIgASgEIlwKBlVwZGF0ZRIRCglpc19zZW5kZXIYASABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgCIAEoDBIlCgRoYW5kGC0gASgOMhcucm9sbGNhbGwudjEuSGFuZENoYW5nZSJACgVMZWF2ZRIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSEgoKbWF5X3Jlam9pbhgDIAEoCCILCglLZWVwQWxpdmUitQEKCUtleUJ1bmRsZRIRCglrZXlfaW5kZXgYASABKAQSEgoKcmVjaXBpZW50cxgCIAMoDRITCgtjaXBoZXJ0ZXh0cxgDIAEoDBIRCglyZXBvcnRfaWQYBCABKA0SGAoQY2FuX2RlZmVyX3JlcG9ydBgFIAEoCBIUCgxidWNrZXRfc2l6ZXMYBiADKA0SFwoPZW5yb2xtZW50X2NvdW50GAcgASgNEhAKCHNsYWNrX21zGAggASgNIjUKCktleVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIWCg5pc19jb25kaXRpb25hbBgCIAEoCCInChJLZXlBY2tub3dsZWRnZW1lbnQSEQoJa2V5X2NvdW50GAEgASgEIiIKD0lkZW50aXR5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNIiUKCVBpblJlcG9ydBIYChByZWplY3RlZF9tZW1iZXJzGAEgAygNIlwKC1Jvc3RlclF1ZXJ5Eg4KBnNlYXJjaBgBIAEoCRIVCg1hZnRlcl91c2VyX2lkGAIgASgJEhcKD2FmdGVyX2RldmljZV9pZBgDIAEoCRINCgVsaW1pdBgEIAEoDSJuCgpSb3N0ZXJQYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SJAoHbWVtYmVycxgCIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIQCghoYXNfbW9yZRgDIAEoCBIUCgxsaXN0ZWRfYXRfdXMYBCABKAMisQIKC1NlcnZlckZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5TZXJ2ZXJNZXNzYWdlEgwKBGtleXMYAyABKAwSGAoQYWNrbm93bGVkZ2Vfa2V5cxgEIAEoCBIPCgdwYWNlX21zGAUgASgNEhoKEnJlZGlhbF9pbnRlcnZhbF9tcxgGIAEoDRIQCghmcmFnbWVudBgHIAEoDBIYChBpc19sYXN0X2ZyYWdtZW50GAggASgIEh0KFWhlYXJ0YmVhdF9pbnRlcnZhbF9tcxgKIAEoDRIZChFoYXNfc2hvcnRfcmVjb3JkcxgJIAEoCBIWCg5pc191bnNvbGljaXRlZBgLIAEoCCKRBwoNU2VydmVyTWVzc2FnZRInCgd3ZWxjb21lGAEgASgLMhQucm9sbGNhbGwudjEuV2VsY29tZUgAEiMKBXJlcGx5GAIgASgLMhIucm9sbGNhbGwudjEuUmVwbHlIABIvCghzbmFwc2hvdBgDIAEoCzIbLnJvbGxjYWxsLnYxLlJvc3RlclNuYXBzaG90SAASKQoFZGVsdGEYBCABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJEZWx0YUgAEjgKEG1lbWJlcnNoaXBfZW5kZWQYBSABKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwRW5kZWRIABI2Cg9kZWxpdmVyeV9yZXBvcnQYBiABKAsyGy5yb2xsY2FsbC52MS5EZWxpdmVyeVJlcG9ydEgAEi4KC2tleV9yZXF1ZXN0GAcgASgLMhcucm9sbGNhbGwudjEuS2V5UmVxdWVzdEgAEi8KCmlkZW50aXRpZXMYCCABKAsyGS5yb2xsY2FsbC52MS5JZGVudGl0eUxpc3RIABIjCgVlcnJvchgJIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySAASLgoLcmVzdW1lX21hcmsYCiABKAsyFy5yb2xsY2FsbC52MS5SZXN1bWVNYXJrSAASGAoOcmVqb2luX2NvbnRleHQYCyABKAxIABIqCglub2RlX2xpc3QYDCABKAsyFS5yb2xsY2FsbC52MS5Ob2RlTGlzdEgAEjAKDGxvYmJ5X3Jvc3RlchgNIAEoCzIYLnJvbGxjYWxsLnYxLkxvYmJ5Um9zdGVySAASMAoMbW92ZV9yZXF1ZXN0GBQgASgLMhgucm9sbGNhbGwudjEuTW92ZVJlcXVlc3RIABIuCgtyb3N0ZXJfcGFnZRgeIAEoCzIXLnJvbGxjYWxsLnYxLlJvc3RlclBhZ2VIABIuCgtzdGFnZV9zdGF0ZRgtIAEoCzIXLnJvbGxjYWxsLnYxLlN0YWdlU3RhdGVIABIsCgpyb29tX3N0YXRlGDwgASgLMhYucm9sbGNhbGwudjEuUm9vbVN0YXRlSAASNAoOcmVjaXBpZW50X2xpc3QYSSABKAsyGi5yb2xsY2FsbC52MS5SZWNpcGllbnRMaXN0SAASOAoQbWVzc2FnZV9kZWxpdmVyeRhKIAEoCzIcLnJvbGxjYWxsLnYxLk1lc3NhZ2VEZWxpdmVyeUgAQgYKBGJvZHkiiAIKB1dlbGNvbWUSDwoHdXNlcl9pZBgBIAEoCRITCgtzZXJ2ZXJfbmFtZRgCIAEoCRIRCglub2RlX3VybHMYAyADKAkSFAoMb3duX25vZGVfdXJsGAQgASgJEiUKHWhhc19jcm9zc19vcmlnaW5faGVhbHRoX2NoZWNrGAUgASgIEhcKD3NlbmRzX2ZyYWdtZW50cxgGIAEoCBITCgtoYXNfbG9iYmllcxgPIAEoCBIXCg9oYXNfc2Z1X3RpY2tldHMYJiABKAgSFAoMaGFzX21lc3NhZ2VzGEkgASgIEhEKCWhhc19zdGFnZRgtIAEoCBIXCg9oYXNfcGluX3JlcG9ydHMYUCABKAgiHQoITm9kZUxpc3QSEQoJbm9kZV91cmxzGAEgAygJIg0KC01vdmVSZXF1ZXN0IvQCCglSb29tU3RhdGUSDAoEbmFtZRgBIAEoCRIPCgdjcmVhdG9yGAIgASgJEigKCWpvaW5fcnVsZRgDIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEhQKDHJvb21fdmVyc2lvbhgEIAEoDRI2CghzZXR0aW5ncxgFIAMoCzIkLnJvbGxjYWxsLnYxLlJvb21TdGF0ZS5TZXR0aW5nc0VudHJ5EkUKEG1vZGVyYXRvcl9sZXZlbHMYBiADKAsyKy5yb2xsY2FsbC52MS5Sb29tU3RhdGUuTW9kZXJhdG9yTGV2ZWxzRW50cnkSEQoJb3duX2xldmVsGAcgASgDEg0KBW93bmVyGA8gASgJGi8KDVNldHRpbmdzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ARo2ChRNb2RlcmF0b3JMZXZlbHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIjAKClJlc3VtZU1hcmsSDAoEdGV4dBgBIAEoCRIUCgxpc19zdWJkb21haW4YAiABKAgicwoFUmVwbHkSEgoKcmVxdWVzdF9pZBgBIAEoDRInCgdyZWNlaXB0GAIgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdEgAEiMKBWVycm9yGAMgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIAEIICgZyZXN1bHQihwIKBk1lbWJlchIOCgZoYW5kbGUYASABKA0SDgoGb3JpZ2luGAIgASgNEg8KB3VzZXJfaWQYAyABKAkSEQoJZGV2aWNlX2lkGAQgASgJEhIKCnB1YmxpY19rZXkYBSABKAwSEQoJaXNfc2VuZGVyGAYgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYByABKAwSFwoPYWNjZXB0c19idWNrZXRzGAggASgIEgwKBG5hbWUYDiABKAkSJQoEa2luZBgPIAEoDjIXLnJvbGxjYWxsLnYxLk1lbWJlcktpbmQSKgoKc3RhZ2Vfcm9sZRgtIAEoDjIWLnJvbGxjYWxsLnYxLlN0YWdlUm9sZSJOCgpTdGFnZVN0YXRlEhIKCmhhbmRfY291bnQYASABKA0SFQoNaGFuZF9wb3NpdGlvbhgCIAEoDRIVCg1xdWV1ZV92ZXJzaW9uGAMgASgHImQKDENvbmZpcm1hdGlvbhIOCgZvcmlnaW4YASABKA0SFwoPY29uZmlybWVkX2F0X3VzGAIgASgDEhIKCmxpbmtfZXBvY2gYAyABKA0SFwoPcmVmdXNlc19idWNrZXRzGAQgASgIIjQKDVJvc3RlclZlcnNpb24SEgoKcmVwbGljYV9pZBgBIAEoBhIPCgdjb3VudGVyGAIgASgEItkBCg5Sb3N0ZXJTbmFwc2hvdBIkCgdtZW1iZXJzGAEgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAiADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SGAoQa2VlcF9hbGl2ZV9hdF91cxgEIAEoAxISCgppc19zdW1tYXJ5GAcgASgIEhQKDG1lbWJlcl9jb3VudBgIIAEoDSKWAgoLUm9zdGVyRGVsdGESJgoIcmVtb3ZhbHMYASADKAsyFC5yb2xsY2FsbC52MS5SZW1vdmFsEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgDIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIPCgdjb3VudGVyGAQgASgEEhEKCWlzX3Jlc3VtZRgFIAEoCBIYChBrZWVwX2FsaXZlX2F0X3VzGAYgASgDEhQKDG1lbWJlcl9jb3VudBgIIAEoDRIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIYChBkZXBhcnR1cmVfcHJvb2ZzGAogAygGIowBCgdSZW1vdmFsEg4KBmhhbmRsZRgBIAEoDRIoCgZyZWFzb24YAiABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhIXCg9jb25maXJtZWRfYXRfdXMYAyABKAMSFwoPZGVwYXJ0dXJlX3Byb29mGA4gASgGEhUKDWFycml2ZWRfYXRfdXMYDyABKAMidAoPTWVtYmVyc2hpcEVuZGVkEigKBnJlYXNvbhgBIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhIKCnB1YmxpY19rZXkYAiABKAwSIwoGZGVuaWFsGAMgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlEKDkRlbGl2ZXJ5UmVwb3J0EhEKCXJlcG9ydF9pZBgBIAEoDRIPCgdvcmlnaW5zGAIgAygNEhsKE3VuY29uZmlybWVkX21lbWJlcnMYAyADKA0iPwoMSWRlbnRpdHlMaXN0Ei8KCmlkZW50aXRpZXMYASADKAsyGy5yb2xsY2FsbC52MS5NZW1iZXJJZGVudGl0eSJSCg5NZW1iZXJJZGVudGl0eRIOCgZoYW5kbGUYASABKA0SFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDCJ4CgxMb2JieVJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIXCg9vbWl0c19saXN0ZW5lcnMYAiABKAgSKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SEQoJaGFzX25hbWVzGAQgASgIIs8CCgtMb2JieVJvc3RlchISCgpyZXF1ZXN0X2lkGAEgASgNEhMKC2lzX2NvbXBsZXRlGAIgASgIEhcKD3JlbW92ZWRfaGFuZGxlcxgDIAMoDRIkCgdtZW1iZXJzGAQgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYBSADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgGIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SFAoMbWVtYmVyX2NvdW50GAcgASgNEhEKCWhhc19uYW1lcxgIIAEoCBIQCghpc19rbm93bhgJIAEoCBISCgpvd25fb3JpZ2luGAogASgNEhEKCWlzX2Nsb3NlZBgtIAEoCBIXCg9mb3JiaWRzX3NlbmRpbmcYLiABKAgiSQoLTG9iYnlCdW5kbGUSEgoKcmVwbGljYV9pZBgBIAEoBhImCgZidW5kbGUYAiABKAsyFi5yb2xsY2FsbC52MS5LZXlCdW5kbGUiKAoOUmVjaXBpZW50UXVlcnkSFgoObWVtYmVyc2hpcF9pZHMYASADKAwiUQoNUmVjaXBpZW50TGlzdBISCgpyZXF1ZXN0X2lkGAEgASgNEiwKCnJlY2lwaWVudHMYAiADKAsyGC5yb2xsY2FsbC52MS5NZXNzYWdlUGVlciJoCgtNZXNzYWdlUGVlchIjCgZtZW1iZXIYASABKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAMgASgMEhgKEGFjY2VwdHNfbWVzc2FnZXMYBCABKAgibQoNTWVzc2FnZUJ1bmRsZRIQCghzZXF1ZW5jZRgBIAEoBBIZChFpc19mb3JfbW9kZXJhdG9ycxgCIAEoCBIaChJyZWNpcGllbnRfcHJlZml4ZXMYAyADKAYSEwoLY2lwaGVydGV4dHMYBCABKAwibgoPTWVzc2FnZURlbGl2ZXJ5EiwKCG1lc3NhZ2VzGAEgAygLMhoucm9sbGNhbGwudjEuU2VhbGVkTWVzc2FnZRItCghyZWNlaXB0cxgCIAMoCzIbLnJvbGxjYWxsLnYxLk1lc3NhZ2VSZWNlaXB0InoKDVNlYWxlZE1lc3NhZ2USKAoGc2VuZGVyGAEgASgLMhgucm9sbGNhbGwudjEuTWVzc2FnZVBlZXISEAoIc2VxdWVuY2UYAiABKAQSGQoRaXNfZm9yX21vZGVyYXRvcnMYAyABKAgSEgoKY2lwaGVydGV4dBgEIAEoDCJHChZNZXNzYWdlQWNrbm93bGVkZ2VtZW50Ei0KCHJlY2VpcHRzGAEgAygLMhsucm9sbGNhbGwudjEuTWVzc2FnZVJlY2VpcHQiRAoOTWVzc2FnZVJlY2VpcHQSEwoLcGVlcl9wcmVmaXgYASABKAYSEAoIc2VxdWVuY2UYAiABKAQSCwoDdGFnGAMgASgMKlcKCkhhbmRDaGFuZ2USGwoXSEFORF9DSEFOR0VfVU5TUEVDSUZJRUQQABIVChFIQU5EX0NIQU5HRV9SQUlTRRABEhUKEUhBTkRfQ0hBTkdFX0xPV0VSEAJiBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -194,13 +194,6 @@ export type Hello = Message<"rollcall.v1.Hello"> & {
    * @generated from field: bool accepts_fragments_with_heartbeats = 5;
    */
   acceptsFragmentsWithHeartbeats: boolean;
-
-  /**
-   * Lets a busy leader answer with `Error.redirect`. Set it only on the first connection of a call.
-   *
-   * @generated from field: bool accepts_redirect = 20;
-   */
-  acceptsRedirect: boolean;
 
   /**
    * The device decrypts no member whose `stage_role` forbids it, and reads StageState. A room with a stage refuses other devices.
@@ -387,6 +380,14 @@ export type Join = Message<"rollcall.v1.Join"> & {
    * @generated from field: bool accepts_messages = 73;
    */
   acceptsMessages: boolean;
+
+  /**
+   * Marks the resume that follows a MoveRequest. The device still uses another connection, and may give this one up, so the server
+   * refuses the resume instead of applying it late.
+   *
+   * @generated from field: bool is_move = 90;
+   */
+  isMove: boolean;
 };
 
 /**
@@ -910,6 +911,12 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
     case: "lobbyRoster";
   } | {
     /**
+     * @generated from field: rollcall.v1.MoveRequest move_request = 20;
+     */
+    value: MoveRequest;
+    case: "moveRequest";
+  } | {
+    /**
      * @generated from field: rollcall.v1.RosterPage roster_page = 30;
      */
     value: RosterPage;
@@ -1056,6 +1063,21 @@ export const NodeListSchema: GenMessage<NodeList> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 18);
 
 /**
+ * MoveRequest asks the device to resume on another node if it can. The connection stays usable, so the device may ignore it.
+ *
+ * @generated from message rollcall.v1.MoveRequest
+ */
+export type MoveRequest = Message<"rollcall.v1.MoveRequest"> & {
+};
+
+/**
+ * Describes the message rollcall.v1.MoveRequest.
+ * Use `create(MoveRequestSchema)` to create a new message.
+ */
+export const MoveRequestSchema: GenMessage<MoveRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 19);
+
+/**
  * RoomState precedes the snapshot or delta that answers a Join, and is repeated in full after each change.
  *
  * @generated from message rollcall.v1.RoomState
@@ -1115,7 +1137,7 @@ export type RoomState = Message<"rollcall.v1.RoomState"> & {
  * Use `create(RoomStateSchema)` to create a new message.
  */
 export const RoomStateSchema: GenMessage<RoomState> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 19);
+  messageDesc(file_rollcall_v1_device, 20);
 
 /**
  * ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
@@ -1144,7 +1166,7 @@ export type ResumeMark = Message<"rollcall.v1.ResumeMark"> & {
  * Use `create(ResumeMarkSchema)` to create a new message.
  */
 export const ResumeMarkSchema: GenMessage<ResumeMark> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 20);
+  messageDesc(file_rollcall_v1_device, 21);
 
 /**
  * @generated from message rollcall.v1.Reply
@@ -1178,7 +1200,7 @@ export type Reply = Message<"rollcall.v1.Reply"> & {
  * Use `create(ReplySchema)` to create a new message.
  */
 export const ReplySchema: GenMessage<Reply> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 21);
+  messageDesc(file_rollcall_v1_device, 22);
 
 /**
  * Member is a roster entry. The device computes the membership ID from it.
@@ -1258,7 +1280,7 @@ export type Member = Message<"rollcall.v1.Member"> & {
  * Use `create(MemberSchema)` to create a new message.
  */
 export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 22);
+  messageDesc(file_rollcall_v1_device, 23);
 
 /**
  * StageState describes the queue of hands, which rosters omit. It is all zeros for a new membership, and is sent after a resume and
@@ -1292,7 +1314,7 @@ export type StageState = Message<"rollcall.v1.StageState"> & {
  * Use `create(StageStateSchema)` to create a new message.
  */
 export const StageStateSchema: GenMessage<StageState> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 23);
+  messageDesc(file_rollcall_v1_device, 24);
 
 /**
  * Confirmation says that the device has been sent every leave that `origin` recorded before
@@ -1333,7 +1355,7 @@ export type Confirmation = Message<"rollcall.v1.Confirmation"> & {
  * Use `create(ConfirmationSchema)` to create a new message.
  */
 export const ConfirmationSchema: GenMessage<Confirmation> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 24);
+  messageDesc(file_rollcall_v1_device, 25);
 
 /**
  * RosterVersion names one state of a roster on one node of a server.
@@ -1359,7 +1381,7 @@ export type RosterVersion = Message<"rollcall.v1.RosterVersion"> & {
  * Use `create(RosterVersionSchema)` to create a new message.
  */
 export const RosterVersionSchema: GenMessage<RosterVersion> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 25);
+  messageDesc(file_rollcall_v1_device, 26);
 
 /**
  * RosterSnapshot replaces the roster. It includes the device's own membership.
@@ -1410,7 +1432,7 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
  * Use `create(RosterSnapshotSchema)` to create a new message.
  */
 export const RosterSnapshotSchema: GenMessage<RosterSnapshot> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 26);
+  messageDesc(file_rollcall_v1_device, 27);
 
 /**
  * RosterDelta is applied in field order: removals, then members, then confirmations.
@@ -1483,7 +1505,7 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
  * Use `create(RosterDeltaSchema)` to create a new message.
  */
 export const RosterDeltaSchema: GenMessage<RosterDelta> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 27);
+  messageDesc(file_rollcall_v1_device, 28);
 
 /**
  * @generated from message rollcall.v1.Removal
@@ -1526,7 +1548,7 @@ export type Removal = Message<"rollcall.v1.Removal"> & {
  * Use `create(RemovalSchema)` to create a new message.
  */
 export const RemovalSchema: GenMessage<Removal> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 28);
+  messageDesc(file_rollcall_v1_device, 29);
 
 /**
  * MembershipEnded says that the device's own membership is over. After LEASE_EXPIRED the device
@@ -1560,7 +1582,7 @@ export type MembershipEnded = Message<"rollcall.v1.MembershipEnded"> & {
  * Use `create(MembershipEndedSchema)` to create a new message.
  */
 export const MembershipEndedSchema: GenMessage<MembershipEnded> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 29);
+  messageDesc(file_rollcall_v1_device, 30);
 
 /**
  * DeliveryReport says that each recipient of a bundle on these origins has acknowledged its key,
@@ -1593,7 +1615,7 @@ export type DeliveryReport = Message<"rollcall.v1.DeliveryReport"> & {
  * Use `create(DeliveryReportSchema)` to create a new message.
  */
 export const DeliveryReportSchema: GenMessage<DeliveryReport> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 30);
+  messageDesc(file_rollcall_v1_device, 31);
 
 /**
  * @generated from message rollcall.v1.IdentityList
@@ -1610,7 +1632,7 @@ export type IdentityList = Message<"rollcall.v1.IdentityList"> & {
  * Use `create(IdentityListSchema)` to create a new message.
  */
 export const IdentityListSchema: GenMessage<IdentityList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 31);
+  messageDesc(file_rollcall_v1_device, 32);
 
 /**
  * @generated from message rollcall.v1.MemberIdentity
@@ -1637,7 +1659,7 @@ export type MemberIdentity = Message<"rollcall.v1.MemberIdentity"> & {
  * Use `create(MemberIdentitySchema)` to create a new message.
  */
 export const MemberIdentitySchema: GenMessage<MemberIdentity> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 32);
+  messageDesc(file_rollcall_v1_device, 33);
 
 /**
  * LobbyRequest makes the server ready for a Join to a room, and asks for the part of its roster that the user may see. It is
@@ -1676,7 +1698,7 @@ export type LobbyRequest = Message<"rollcall.v1.LobbyRequest"> & {
  * Use `create(LobbyRequestSchema)` to create a new message.
  */
 export const LobbyRequestSchema: GenMessage<LobbyRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 33);
+  messageDesc(file_rollcall_v1_device, 34);
 
 /**
  * LobbyRoster is applied in field order.
@@ -1765,7 +1787,7 @@ export type LobbyRoster = Message<"rollcall.v1.LobbyRoster"> & {
  * Use `create(LobbyRosterSchema)` to create a new message.
  */
 export const LobbyRosterSchema: GenMessage<LobbyRoster> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 34);
+  messageDesc(file_rollcall_v1_device, 35);
 
 /**
  * LobbyBundle may follow a membership's first Join before its snapshot. The server routes it once that Join is on its disk,
@@ -1792,7 +1814,7 @@ export type LobbyBundle = Message<"rollcall.v1.LobbyBundle"> & {
  * Use `create(LobbyBundleSchema)` to create a new message.
  */
 export const LobbyBundleSchema: GenMessage<LobbyBundle> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 35);
+  messageDesc(file_rollcall_v1_device, 36);
 
 /**
  * RecipientQuery asks for the members to which a message would go. Its answer is a RecipientList, or a Reply with an error.
@@ -1813,7 +1835,7 @@ export type RecipientQuery = Message<"rollcall.v1.RecipientQuery"> & {
  * Use `create(RecipientQuerySchema)` to create a new message.
  */
 export const RecipientQuerySchema: GenMessage<RecipientQuery> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 36);
+  messageDesc(file_rollcall_v1_device, 37);
 
 /**
  * RecipientList omits the members that are not in the roster.
@@ -1837,7 +1859,7 @@ export type RecipientList = Message<"rollcall.v1.RecipientList"> & {
  * Use `create(RecipientListSchema)` to create a new message.
  */
 export const RecipientListSchema: GenMessage<RecipientList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 37);
+  messageDesc(file_rollcall_v1_device, 38);
 
 /**
  * MessagePeer is the sender or a recipient of a message. A summary may not list it.
@@ -1872,7 +1894,7 @@ export type MessagePeer = Message<"rollcall.v1.MessagePeer"> & {
  * Use `create(MessagePeerSchema)` to create a new message.
  */
 export const MessagePeerSchema: GenMessage<MessagePeer> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 38);
+  messageDesc(file_rollcall_v1_device, 39);
 
 /**
  * MessageBundle is one message, sealed for each recipient. No server stores it, and any may drop it, so the sender repeats
@@ -1915,7 +1937,7 @@ export type MessageBundle = Message<"rollcall.v1.MessageBundle"> & {
  * Use `create(MessageBundleSchema)` to create a new message.
  */
 export const MessageBundleSchema: GenMessage<MessageBundle> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 39);
+  messageDesc(file_rollcall_v1_device, 40);
 
 /**
  * A MessageDelivery with `messages` needs a MessageAcknowledgement. The server sends no further messages while two lack theirs.
@@ -1939,7 +1961,7 @@ export type MessageDelivery = Message<"rollcall.v1.MessageDelivery"> & {
  * Use `create(MessageDeliverySchema)` to create a new message.
  */
 export const MessageDeliverySchema: GenMessage<MessageDelivery> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 40);
+  messageDesc(file_rollcall_v1_device, 41);
 
 /**
  * @generated from message rollcall.v1.SealedMessage
@@ -1973,7 +1995,7 @@ export type SealedMessage = Message<"rollcall.v1.SealedMessage"> & {
  * Use `create(SealedMessageSchema)` to create a new message.
  */
 export const SealedMessageSchema: GenMessage<SealedMessage> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 41);
+  messageDesc(file_rollcall_v1_device, 42);
 
 /**
  * MessageAcknowledgement answers one MessageDelivery.
@@ -1994,7 +2016,7 @@ export type MessageAcknowledgement = Message<"rollcall.v1.MessageAcknowledgement
  * Use `create(MessageAcknowledgementSchema)` to create a new message.
  */
 export const MessageAcknowledgementSchema: GenMessage<MessageAcknowledgement> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 42);
+  messageDesc(file_rollcall_v1_device, 43);
 
 /**
  * MessageReceipt proves to a sender that a recipient has opened its message.
@@ -2025,7 +2047,7 @@ export type MessageReceipt = Message<"rollcall.v1.MessageReceipt"> & {
  * Use `create(MessageReceiptSchema)` to create a new message.
  */
 export const MessageReceiptSchema: GenMessage<MessageReceipt> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 43);
+  messageDesc(file_rollcall_v1_device, 44);
 
 /**
  * @generated from enum rollcall.v1.HandChange
