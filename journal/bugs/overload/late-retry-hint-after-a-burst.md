@@ -21,4 +21,7 @@ In a lasting overload every turn goes to a recent dial, so the others still wait
 **Still open.** While a device is absent in a grace period, late handshakes are admitted as before. One may be that device's, and the period could end during its redial, which would cost a membership (P6) for a hint.
 Before its handshake the server [cannot tell the two apart](unmarked-device-in-overload.md). So [the known issue](../../../test/known-issues/late-retry-hint-after-a-burst) remains for that time.
 
+Refusing them in a grace period too changed nothing for 300 unmarked devices after a restart: all resumed within 27 s, in three simulated runs each. It was not kept. The period is held for 5 s after the last late handshake,
+and a browser at a round trip of 1 s needs longer for its probe and its next dial.
+
 **Tests.** `TestJoinerOfABurstHasARosterOrARetryHintInTime`, `TestJoinerOfABurstHasARetryHintInTimeAtTheLongestRoundTrip` and `TestLateHandshakeIsRefusedUnlessADeviceIsAbsent`.

@@ -22,4 +22,10 @@ The bound holds where probes work: at most 10 WebSockets in 200 s.
 **Partly fixed on the server.** A leave waits for 17.5 s after a start or a pause if the entry's TTL has ended, since no roster shows it then. That covers a gap of 8.5 s at a round trip of 1 s
 (`TestThrottledBrowserKeepsItsMembershipThroughALongOutage`). A longer period after every start would keep a silent device for over 30 s through a short restart. A server without peers cannot tell the two apart after a reboot.
 
+**The same wait without a peer's proof** was tried and undone. The server hides such a member after 9 s anyway, so only its leave would be later. But that applies to every start of a server without peers, six tests require the
+leave at 9 s, and a crash during the wait shows the member again (P2).
+
+**The wait delayed joins.** The budget reserved a resume for each absent device until its leave. With 20 devices lost in an outage of 95 s and a budget of 200 packets a second, a join at the start took 17.6 to 18.6 s in the simulation.
+After the grace period the edges are now told of at most one absent device, which still admits late handshakes (`TestJoinAfterALongOutageWaitsOnlyForTheGracePeriod`).
+
 **Test.** [An expected failure](../../../test/known-issues/throttled-browser-dials-late).

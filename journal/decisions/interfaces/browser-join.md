@@ -72,6 +72,41 @@ up to 100 ms to arrive. That leaves about 20 ms of the 400 ms target for everyth
 | Two cores, two workers, alternating with that | 674, 693, 723, 704, 724 | 41 to 61 |
 | Four cores, three workers | 432, 432, 460 | 27 to 46 |
 
+## A second profile
+
+The targets were 400 ms cold and 200 ms from a lobby. A trace in steps of 25 ms showed both cores about 90% busy, so only less CPU time helps. A cold join used 430 ms on the page's thread,
+475 in the worker, and 180 in the background, of which 125 were the optimising compilers'. Microseconds for each call, in the middle of four pages on a busy Xeon:
+
+| X25519 | HKDF, to bits or to a key | AES-GCM | An import | SHA-256 | The same with a new view for input and output | Cloning a 32-byte array | noble: HMAC; AES-GCM |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 111 | 16 | 13 | 7 to 9 | 8 | 12 | 7 | 16 to 22; 18 |
+
+The steps ran against a scripted socket in the page with precomputed frames, which is not in the repository. It needs 3 s for a run where the real servers need minutes. Medians of five alternating runs, in ms:
+
+| Variant | Cold | Lobby | Lobby with names | The own first bundle is sent | A waiting frame |
+| --- | --- | --- | --- | --- | --- |
+| Before | 601 | 433 | 358 | 601; 432; 324 | 46; 36; 32 |
+| A channel keeps only the X25519 result, encryptions follow the first decryptions, and a batch shares buffers | 521 | 351 | 344 | 630; 462; 430 | 44; 40; 30 |
+| Also batches of 48 jobs without an agreement, instead of 24 | 540 | 329 | 336 | 649; 425; 420 | 47; 50; 37 |
+| Batches of 96 (kept) | 515 | 315 | 342 | 614; 395; 404 | 45; 54; 41 |
+
+The three changes of the second row were not measured apart. Much of the gain is order: the joiner hears the others sooner, and its own key leaves no sooner in a cold join. From a lobby with names it leaves 80 ms
+later, because that lobby no longer derives the pairwise keys, and the snapshot arrives at once on loopback.
+
+Within the noise, and dropped: reading frame headers and building nonces without views, and four batches in flight. Deriving frame keys in the worker was not built: it adds an import and a clone for each
+sender, and the second core has only about 30 ms to spare.
+
+`npm run benchmark:join` against real servers, alternating, on two of 32 shared EPYC cores. The first run of the old code exceeded its 100 s, and the host delayed its other two and the first new one:
+
+| | Cold | Lobby | Lobby with names |
+| --- | --- | --- | --- |
+| Before | 735, 777 | 570, 532 | 460, 427 |
+| After | 586, 576, 462 | 463, 323, 377 | 475, 325, 327 |
+
+**Both targets are missed.** By the first table, the calls that the protocol needs before a sender's first frame take 214 µs cold, 94 µs from a lobby and 86 µs with names. That is 214 and 94 ms on each of two
+cores, and the compilers add about 60. In a lobby none of it but the IDs can start before the roster is applied, at 100 ms or more. So 200 ms needs cheaper calls than WebCrypto's or noble's, which means WebAssembly
+and `wasm-unsafe-eval` in each application's policy. The rest of the cold join's gap is the SDK's own JavaScript, whose profile is flat.
+
 ## Throttling
 
 The DevTools throttle slows only the page's thread, which would flatter workers. Stopping the browser's process group for three quarters of
