@@ -23,6 +23,7 @@ var (
 
 // nodeMove is a move before its switch. The call's mutex guards it.
 type nodeMove struct {
+	call           *Call
 	source, target *connection
 	// requestID is zero until the resume of membershipID is sent.
 	requestID    uint32
@@ -38,44 +39,47 @@ func (c *Call) startMove() {
 	if c.move != nil {
 		return
 	}
-	move := &nodeMove{source: c.connection, target: c.connector.newMoveTarget(c.connection)}
+	move := &nodeMove{call: c, source: c.connection, target: c.connector.newMoveTarget(c.connection)}
 	move.stopWatch = context.AfterFunc(move.source.ctx, func() { move.target.close(errMoveAbandoned) })
 	if c.move = move; c.observer.MoveStarted != nil {
 		c.observer.MoveStarted()
 	}
 	c.connector.goroutines.Go(func() {
-		if move.target.dial() != nil || !c.sendMoveResume(move) {
-			c.abandonMove(move)
+		if move.target.dial() != nil || !move.sendResume() {
+			move.abandon()
 			return
 		}
 		// A new goroutine frees the large stack of the TLS handshake.
 		c.connector.goroutines.Go(func() {
 			c.connector.endConnection(move.target, c.connector.readFrames(move.target))
-			c.abandonMove(move)
+			move.abandon()
 		})
 	})
 }
 
-// abandonMove does nothing after the switch.
-func (c *Call) abandonMove(move *nodeMove) {
+// abandon does nothing after the switch.
+func (move *nodeMove) abandon() {
+	c := move.call
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.move == move {
 		move.target.close(errMoveAbandoned)
-		c.endMove(false)
+		move.finish(false)
 	}
 }
 
-func (c *Call) endMove(hasMoved bool) {
+func (move *nodeMove) finish(hasMoved bool) {
+	c := move.call
 	c.connector.setMoveTarget(nil)
-	c.move.stopWatch()
+	move.stopWatch()
 	if c.move = nil; c.observer.MoveEnded != nil {
 		c.observer.MoveEnded(hasMoved)
 	}
 }
 
-// sendMoveResume sends nothing if the source is no longer in use, or the application waits for the server.
-func (c *Call) sendMoveResume(move *nodeMove) (isSent bool) {
+// sendResume sends nothing if the source is no longer in use, or the application waits for the server.
+func (move *nodeMove) sendResume() (isSent bool) {
+	c := move.call
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isIdle := c.request.isJoined && c.update == nil && c.leave == nil && c.membership.firstKeyDeadline == 0 && len(c.outgoing) == 0
@@ -98,21 +102,20 @@ func (c *Call) sendMoveResume(move *nodeMove) (isSent bool) {
 	return true
 }
 
-// expireMove follows each frame of the connection in use.
-func (c *Call) expireMove(now clock.Time) {
-	if c.move != nil && now.Sub(c.move.target.startedAt) >= moveTimeout {
-		c.move.target.close(errMoveAbandoned)
+// checkTimeout follows each frame of the connection in use. move may be nil.
+func (move *nodeMove) checkTimeout(now clock.Time) {
+	if move != nil && now.Sub(move.target.startedAt) >= moveTimeout {
+		move.target.close(errMoveAbandoned)
 	}
 }
 
 // applyTargetFrame switches if frame accepts the resume, and closes the target if it refuses that. It applies nothing else.
-func (c *Call) applyTargetFrame(frame *pb.ServerFrame) {
-	move := c.move
+func (move *nodeMove) applyTargetFrame(frame *pb.ServerFrame) {
 	for _, message := range frame.Messages {
 		switch welcome := message.GetWelcome(); {
-		case welcome != nil && welcome.UserId == c.client.GetUserID():
+		case welcome != nil && welcome.UserId == move.call.client.GetUserID():
 			move.welcome = welcome
-		case (message.GetSnapshot() != nil || message.GetReply().GetReceipt() != nil) && c.switchToTarget():
+		case (message.GetSnapshot() != nil || message.GetReply().GetReceipt() != nil) && move.switchToTarget():
 			return
 		case welcome != nil, message.GetSnapshot() != nil, message.GetReply() != nil, message.GetError() != nil, message.GetMembershipEnded() != nil:
 			move.target.close(errMoveAbandoned)
@@ -120,13 +123,16 @@ func (c *Call) applyTargetFrame(frame *pb.ServerFrame) {
 	}
 }
 
-// switchToTarget reports false unless a move has sent its resume, and both its connections are usable.
-func (c *Call) switchToTarget() bool {
-	move := c.move
-	if move == nil || move.requestID == 0 || c.endErr != nil || !c.connector.activateMoveTarget(move.source, move.target) {
+// switchToTarget reports false unless the move has sent its resume, and both its connections are usable. move may be nil.
+func (move *nodeMove) switchToTarget() bool {
+	if move == nil || move.requestID == 0 {
 		return false
 	}
-	c.endMove(true)
+	c := move.call
+	if c.endErr != nil || !c.connector.activateMoveTarget(move.source, move.target) {
+		return false
+	}
+	move.finish(true)
 	move.source.close(errMoved)
 	c.connection, c.isSynchronized, c.keyCount, c.request = move.target, false, 0, request{id: c.request.id}
 	if c.leave == nil && c.membership.id == move.membershipID {

@@ -87,7 +87,7 @@ func (c *Call) WatchRoster(ctx context.Context) iter.Seq[RosterChange] {
 			c.watchers = removeElement(c.watchers, watcher)
 		}()
 		for ctx.Err() == nil {
-			changes, err := c.takeChanges(ctx, watcher)
+			changes, err := watcher.takeChanges(ctx, c)
 			if err != nil {
 				return
 			}
@@ -100,12 +100,12 @@ func (c *Call) WatchRoster(ctx context.Context) iter.Seq[RosterChange] {
 	}
 }
 
-func (c *Call) takeChanges(ctx context.Context, watcher *rosterWatcher) ([]RosterChange, error) {
+func (w *rosterWatcher) takeChanges(ctx context.Context, c *Call) ([]RosterChange, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	err := c.waitUntil(ctx, func() bool { return watcher.needsRoster || len(watcher.queue) > 0 })
-	changes := watcher.queue
-	if watcher.needsRoster {
+	err := c.waitUntil(ctx, func() bool { return w.needsRoster || len(w.queue) > 0 })
+	changes := w.queue
+	if w.needsRoster {
 		for _, member := range c.listMembers() {
 			changes = append(changes, RosterChange{Kind: MemberAdded, Member: member})
 			if c.isRejected(member) {
@@ -114,7 +114,7 @@ func (c *Call) takeChanges(ctx context.Context, watcher *rosterWatcher) ([]Roste
 			}
 		}
 	}
-	*watcher = rosterWatcher{}
+	*w = rosterWatcher{}
 	return changes, err
 }
 

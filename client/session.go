@@ -167,7 +167,7 @@ func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clo
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.move != nil && source == c.move.target {
-		c.applyTargetFrame(frame)
+		c.move.applyTargetFrame(frame)
 	}
 	if source != c.connection || c.endErr != nil {
 		return
@@ -180,7 +180,7 @@ func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clo
 			c.membership.forgetVersion()
 		}
 		// The server closes the source of a move once it has accepted the resume, usually before the target's roster arrives.
-		if !isRefusal || !c.switchToTarget() {
+		if !isRefusal || !c.move.switchToTarget() {
 			c.connection, c.isSynchronized = nil, false
 		}
 		source.close(err)
@@ -188,7 +188,7 @@ func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clo
 		own.confirmationRequestedAt = now
 		c.connector.requestKeepAlive(now) // Its answer has the confirmations for the held members.
 	}
-	c.expireMove(now)
+	c.move.checkTimeout(now)
 	c.advance(now)
 }
 

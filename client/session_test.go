@@ -93,7 +93,7 @@ func TestSlowWatcherGetsReset(t *testing.T) {
 		call, watcher := newOfflineCall(t), &rosterWatcher{}
 		call.watchers = append(call.watchers, watcher)
 		_ = deliverMessage(call, newDelta(2, count))
-		if changes, _ := call.takeChanges(t.Context(), watcher); changes[0].Kind != expectedKind || len(changes) < count {
+		if changes, _ := watcher.takeChanges(t.Context(), call); changes[0].Kind != expectedKind || len(changes) < count {
 			t.Errorf("%d changes became %d, starting with kind %d", count, len(changes), changes[0].Kind)
 		}
 	}

@@ -130,12 +130,10 @@ type Engine struct {
 	erasures     *account.Erasures
 	resync       *resync.Table
 
-	outages *roomsync.Outages
+	outages  *roomsync.Outages
+	silences silenceWriter
 	// adoptedAt is the last iteration of adoptionLane.
-	adoptedAt      clock.Time
-	storedSilences store.PeerSilences
-	// nextSilencesWriteAt is in the future after a slow commit.
-	nextSilencesWriteAt clock.Time
+	adoptedAt clock.Time
 }
 
 // NewIncarnation draws the identifier of one run.
@@ -167,7 +165,7 @@ func New(options Options) (*Engine, error) {
 			return nil, fmt.Errorf("list the active rooms: %w", err)
 		}
 	}
-	if err := e.loadOutages(); err != nil {
+	if e.outages, err = e.silences.loadOutages(e); err != nil {
 		return nil, err
 	}
 	e.replication = replication.New(replication.Options{
@@ -295,7 +293,7 @@ func (e *Engine) Fail(cause error) {
 func (e *Engine) runTimers() error {
 	e.loop.StoreDueCheckpoint()
 	e.replication.Tick()
-	e.advanceSilences()
+	e.silences.advanceSilences(e)
 	e.advanceResync()
 	e.Guests.Tick()
 	e.executeEffects()

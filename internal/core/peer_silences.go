@@ -4,8 +4,10 @@ import (
 	"maps"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/loopstate"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
 )
 
@@ -21,21 +23,28 @@ const (
 	silencesRefreshInterval = 3 * time.Second
 )
 
+// silenceWriter keeps the stored silences current.
+type silenceWriter struct {
+	stored store.PeerSilences
+	// nextWriteAt is in the future after a slow commit.
+	nextWriteAt clock.Time
+}
+
 // loadOutages must run before Options.InheritedLeases is cleared.
-func (e *Engine) loadOutages() (err error) {
-	e.storedSilences, err = e.options.Store.ReadPeerSilences()
-	silences := e.storedSilences.ByName
+func (w *silenceWriter) loadOutages(e *Engine) (*roomsync.Outages, error) {
+	var err error
+	w.stored, err = e.options.Store.ReadPeerSilences()
+	silences := w.stored.ByName
 	// The elapsed clock can omit the downtime of a reboot.
-	isAgeKnown := e.options.InheritedLeases != nil || e.storedSilences.BootID == e.loop.ElapsedClock.GetBootID()
-	if !isAgeKnown || e.loop.GetElapsedTime().Sub(e.storedSilences.ObservedAt) > maxSilencesAge {
+	isAgeKnown := e.options.InheritedLeases != nil || w.stored.BootID == e.loop.ElapsedClock.GetBootID()
+	if !isAgeKnown || e.loop.GetElapsedTime().Sub(w.stored.ObservedAt) > maxSilencesAge {
 		silences = nil
 	}
-	e.outages = roomsync.NewOutages(e.loop.Now, silences)
-	return err
+	return roomsync.NewOutages(e.loop.Now, silences), err
 }
 
 // advanceSilences runs at each tick. It writes nothing while every peer renews.
-func (e *Engine) advanceSilences() {
+func (w *silenceWriter) advanceSilences(e *Engine) {
 	for p := range e.replication.ListPeers() {
 		// A room that is still loading may have any peer.
 		if isExpected := p.GetSharedRoomCount() > 0; isExpected || len(e.rooms.Loads)+e.rooms.Deferred.Count() == 0 {
@@ -44,15 +53,15 @@ func (e *Engine) advanceSilences() {
 	}
 	if e.loop.Pipeline.GetSyncDuration(e.loop.Now) >= silenceResolution {
 		// On a slow disk these writes would delay every renewal. The stored value expires meanwhile.
-		e.nextSilencesWriteAt = e.loop.Now.Add(maxSilencesAge)
+		w.nextWriteAt = e.loop.Now.Add(maxSilencesAge)
 	}
 	if !e.recovery.HasReplayed() {
 		return // A reading would fix the elapsed clock too early.
 	}
 	silences, now := e.outages.ListSilences(silenceResolution, e.loop.Now), e.loop.GetElapsedTime()
-	isDue := len(silences) > 0 && now.Sub(e.storedSilences.ObservedAt) >= silencesRefreshInterval
-	if e.loop.Now >= e.nextSilencesWriteAt && (isDue || !maps.Equal(silences, e.storedSilences.ByName)) {
-		e.writeSilences(silences)
+	isDue := len(silences) > 0 && now.Sub(w.stored.ObservedAt) >= silencesRefreshInterval
+	if e.loop.Now >= w.nextWriteAt && (isDue || !maps.Equal(silences, w.stored.ByName)) {
+		w.writeSilences(e.loop, silences)
 	}
 }
 
@@ -61,12 +70,12 @@ func (e *Engine) advanceSilences() {
 func (p *peer) endSilence() {
 	e := p.engine
 	e.outages.RecordMessage(p.Name, e.loop.Now)
-	if e.storedSilences.ByName[p.Name] >= roomsync.AnswerTimeout && e.recovery.HasReplayed() {
-		e.writeSilences(e.outages.ListSilences(silenceResolution, e.loop.Now))
+	if e.silences.stored.ByName[p.Name] >= roomsync.AnswerTimeout && e.recovery.HasReplayed() {
+		e.silences.writeSilences(e.loop, e.outages.ListSilences(silenceResolution, e.loop.Now))
 	}
 }
 
-func (e *Engine) writeSilences(silences map[string]time.Duration) {
-	e.storedSilences = store.PeerSilences{ByName: silences, ObservedAt: e.loop.GetElapsedTime(), BootID: e.loop.ElapsedClock.GetBootID()}
-	e.loop.GetWrites().PutPeerSilences(e.storedSilences)
+func (w *silenceWriter) writeSilences(loop *loopstate.State, silences map[string]time.Duration) {
+	w.stored = store.PeerSilences{ByName: silences, ObservedAt: loop.GetElapsedTime(), BootID: loop.ElapsedClock.GetBootID()}
+	loop.GetWrites().PutPeerSilences(w.stored)
 }

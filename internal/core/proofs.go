@@ -10,9 +10,9 @@ import (
 
 // This file carries the proofs of package graph over the links.
 
-func (e *Engine) serveProofs(r *rooms.Room, reader *replication.Origin, asked *pb.ProofRequest) {
-	if e.replication.MayRead(reader) {
-		p, page := e.ensurePeer(reader.Peer.Name), r.Control.AnswerProofRequest(asked)
+func (p *peer) serveProofs(r *rooms.Room, reader *replication.Origin, asked *pb.ProofRequest) {
+	if p.engine.replication.MayRead(reader) {
+		page := r.Control.AnswerProofRequest(asked)
 		p.quota.ChargeWork(len(asked.EventIds) + len(page.Links))
 		p.sendProofPage(r.ID, page)
 	}
@@ -28,11 +28,11 @@ func (p *peer) sendProofPage(roomID string, page *pb.ProofPage) {
 	}
 }
 
-func (e *Engine) finishProofPage(r *rooms.Room, o *replication.Origin, page *pb.ProofPage) {
+func (p *peer) finishProofPage(r *rooms.Room, page *pb.ProofPage) {
 	if page.RelayPageId != 0 && r.IsCreated() {
-		e.replication.SendToPeer(o.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_RelayAcknowledgement{RelayAcknowledgement: page.RelayPageId}})
+		p.engine.replication.SendToPeer(p.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_RelayAcknowledgement{RelayAcknowledgement: page.RelayPageId}})
 	}
-	r.Control.FinishProofPage(store.ProofSource{ServerName: o.Peer.Name, IsRelayed: page.IsRelayed}, page)
+	r.Control.FinishProofPage(store.ProofSource{ServerName: p.Name, IsRelayed: page.IsRelayed}, page)
 	r.ApplyGraphUpdate()
 }
 
@@ -50,12 +50,12 @@ func (e *Engine) relayExclusions(r *rooms.Room) {
 	}
 }
 
-func (e *Engine) serveParents(r *rooms.Room, reader *replication.Origin, asked *pb.ParentRequest) {
-	if !e.replication.MayRead(reader) {
+func (p *peer) serveParents(r *rooms.Room, reader *replication.Origin, asked *pb.ParentRequest) {
+	if !p.engine.replication.MayRead(reader) {
 		return
 	}
 	if events := r.Control.ReadParents(asked.EventIds, replication.MaxPageSize); len(events) > 0 {
-		e.ensurePeer(reader.Peer.Name).quota.ChargeWork(len(events))
-		e.replication.SendToPeer(reader.Peer, replication.NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
+		p.quota.ChargeWork(len(events))
+		p.engine.replication.SendToPeer(p.Peer, replication.NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
 	}
 }

@@ -212,11 +212,11 @@ func (e *Engine) applyOriginInput(r *rooms.Room, o *replication.Origin, body any
 	case inbound.HistoryPageEnd:
 		e.replication.FinishFetch(o, body)
 	case inbound.ProofPageEnd:
-		e.finishProofPage(r, o, body.Page)
+		e.ensurePeer(o.Peer.Name).finishProofPage(r, body.Page)
 	case *pb.ReplicationMessage_ParentRequest:
-		e.serveParents(r, o, body.ParentRequest)
+		e.ensurePeer(o.Peer.Name).serveParents(r, o, body.ParentRequest)
 	case *pb.ReplicationMessage_ProofRequest:
-		e.serveProofs(r, o, body.ProofRequest)
+		e.ensurePeer(o.Peer.Name).serveProofs(r, o, body.ProofRequest)
 	case *pb.ReplicationMessage_RelayAcknowledgement:
 		r.Control.AcknowledgeRelayPage(o.Peer.Name, body.RelayAcknowledgement)
 		r.ApplyGraphUpdate()

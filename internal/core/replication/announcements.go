@@ -20,40 +20,46 @@ const (
 	maxRepeatInterval = time.Minute
 )
 
-// roundQueue has the rooms that wait for a repeated round, in order. A room keeps its position when a retry replaces its bootstrap.
-type roundQueue struct {
-	rooms []*Room
+// announcer runs the rounds of all bootstraps.
+type announcer struct {
+	machine *Machine
+	// searches are the rooms that are being announced, by the hash in the announcement.
+	searches map[string]*Room
+	// queue has the rooms that wait for a repeated round, in order. A room keeps its position when a retry replaces its bootstrap.
+	queue []*Room
 	// nextRoundAt is when the rate has paid for the earlier rounds.
 	nextRoundAt clock.Time
 }
 
 // requestRound is called in each tick in which a round of r is due.
-func (m *Machine) requestRound(r *Room) {
+func (a *announcer) requestRound(r *Room) {
+	m := a.machine
 	if r.roundRequestedAt == 0 || m.now.Sub(r.roundRequestedAt) >= maxRepeatInterval {
-		m.startRound(r)
+		a.startRound(r)
 	} else if !r.isRoundQueued {
-		r.isRoundQueued, m.rounds.rooms = true, append(m.rounds.rooms, r)
-		m.startQueuedRounds()
+		r.isRoundQueued, a.queue = true, append(a.queue, r)
+		a.startQueuedRounds()
 	}
 	r.roundRequestedAt = m.now
 }
 
-func (m *Machine) startQueuedRounds() {
-	queue := &m.rounds
-	for len(queue.rooms) > 0 && m.now >= queue.nextRoundAt {
-		r := queue.rooms[0]
-		r.isRoundQueued, queue.rooms[0], queue.rooms = false, nil, queue.rooms[1:]
+func (a *announcer) startQueuedRounds() {
+	m := a.machine
+	for len(a.queue) > 0 && m.now >= a.nextRoundAt {
+		r := a.queue[0]
+		r.isRoundQueued, a.queue[0], a.queue = false, nil, a.queue[1:]
 		_, isLoaded := m.timedRooms[r]
 		if state := r.bootstrap; isLoaded && state != nil && state.phase != bootstrapJoining && !state.hasAnswer {
-			m.startRound(r)
-			queue.nextRoundAt = max(queue.nextRoundAt, m.now.Add(-repeatBurstDuration)).Add(time.Duration(len(state.servers)) * repeatSpacing)
+			a.startRound(r)
+			a.nextRoundAt = max(a.nextRoundAt, m.now.Add(-repeatBurstDuration)).Add(time.Duration(len(state.servers)) * repeatSpacing)
 		}
 	}
 }
 
-func (m *Machine) startRound(r *Room) {
+func (a *announcer) startRound(r *Room) {
+	m := a.machine
 	r.bootstrap.isAnnouncing, r.bootstrap.announceAt = true, m.now.Add(announceInterval)
-	m.searches[string(r.hash)] = r
+	a.searches[string(r.hash)] = r
 	for _, name := range m.options.Directory.ListActive() {
 		if name != m.self.Name {
 			m.addCandidate(r, m.EnsurePeer(name)).announcedEpoch = 0
@@ -62,14 +68,14 @@ func (m *Machine) startRound(r *Room) {
 }
 
 // sendAnnouncements announces r on each candidate's link that has not carried the present round.
-func (m *Machine) sendAnnouncements(r *Room) {
+func (a *announcer) sendAnnouncements(r *Room) {
 	var frame []byte
 	for p, server := range r.bootstrap.candidates {
 		if p.isLinked && p.linkEpoch != server.announcedEpoch {
 			if server.announcedEpoch = p.linkEpoch; frame == nil {
 				frame = EncodeFrame(&pb.ReplicationMessage{Body: &pb.ReplicationMessage_Announcement{Announcement: r.hash}})
 			}
-			m.sendEncodedToPeer(p, frame)
+			a.machine.sendEncodedToPeer(p, frame)
 		}
 	}
 }
@@ -93,7 +99,7 @@ func ComputeOfferProof(serverName, roomID string) []byte {
 
 // HandleOffer handles a peer's answer to an announcement.
 func (m *Machine) HandleOffer(p *Peer, offer *pb.RoomOffer) {
-	r := m.searches[string(offer.RoomHash)]
+	r := m.announcer.searches[string(offer.RoomHash)]
 	if r == nil || r.bootstrap.servers[p] == nil {
 		return
 	}

@@ -411,7 +411,7 @@ func (m *Machine) endBootstrap(r *Room) {
 		m.ReleaseLink(p)
 	}
 	r.bootstrap = nil
-	delete(m.searches, string(r.hash))
+	delete(m.announcer.searches, string(r.hash))
 }
 
 // advanceBootstrap runs the bootstrap's timers, and reports whether it goes on.
@@ -438,7 +438,7 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 		// The fetch is slow. It moves on to another source if it has one.
 		m.askKnownServers(r)
 	default:
-		m.requestRound(r)
+		m.announcer.requestRound(r)
 	}
 	if !state.isAnnouncing {
 		return true
@@ -449,7 +449,7 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 			m.askServer(r, remote.Peer) // It has entered the room since it answered the announcement.
 		}
 	}
-	m.sendAnnouncements(r)
+	m.announcer.sendAnnouncements(r)
 	if len(state.candidates) == 0 && state.phase == bootstrapFetching && !state.hasAnswer && !r.isEmpty() {
 		return m.failWaiters(r, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no server of the federation is in room %s", r.ID), func(bootstrapWaiter) bool { return true })
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // A restarted server may have lost the leave of a membership that has not resumed. Its API lists such a
@@ -27,7 +28,7 @@ func (m *Machine) recordShownPrefixes(sender *Origin, prefixes []uint64) {
 // with this ID prefix.
 func (m *Machine) IsOmittedByPeers(r *Room, prefix uint64) bool {
 	return m.HasPeerReplica(r) &&
-		!slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.shownPrefixes[prefix] && m.isShowingEarlierRun(remote) })
+		!slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.shownPrefixes[prefix] && remote.isShowingEarlierRun(m.now) })
 }
 
 // WasShownByPeer reports whether another server of r has shown that membership since this run's start.
@@ -37,7 +38,7 @@ func (r *Room) WasShownByPeer(prefix uint64) bool {
 
 // HasPeerReplica reports whether another server of r still has this server's entries from before the outage.
 func (m *Machine) HasPeerReplica(r *Room) bool {
-	return slices.ContainsFunc(r.ListRemoteOrigins(), m.isShowingEarlierRun)
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.isShowingEarlierRun(m.now) })
 }
 
 // LacksOwnEvents reports whether a peer has an event of this server, such as a leave, that has yet to be fetched.
@@ -45,6 +46,6 @@ func (r *Room) LacksOwnEvents() bool {
 	return slices.ContainsFunc(r.ListRemoteOrigins(), (*Origin).IsOfferingOwnEvents)
 }
 
-func (m *Machine) isShowingEarlierRun(remote *Origin) bool {
-	return remote.IsParticipant && remote.Entries.GetConfirmedAt() != 0 && m.now < remote.Peer.ReturnedAt.Add(limits.EntryTTL)
+func (o *Origin) isShowingEarlierRun(now clock.Time) bool {
+	return o.IsParticipant && o.Entries.GetConfirmedAt() != 0 && now < o.Peer.ReturnedAt.Add(limits.EntryTTL)
 }

@@ -125,17 +125,14 @@ type Machine struct {
 	// busyPeers have frames for the next TakeFrames.
 	busyPeers []*Peer
 	skipped   skippedRenewals
-	// congestedPeers may have postponed exchanges.
-	congestedPeers map[*Peer]struct{}
+	pacer     pacer
 
 	// dirtyRooms have work for the next finalisation, and timedRooms may have work for a later tick.
 	dirtyRooms []*Room
 	timedRooms map[*Room]struct{}
 	// comparisons has the rooms whose compareAt is set, in its order.
 	comparisons []*Room
-	// searches are the rooms that are being announced, by the hash in the announcement.
-	searches map[string]*Room
-	rounds   roundQueue
+	announcer   announcer
 
 	nextRenewalAt, nextForwardingAt clock.Time
 	refusalTimer                    refusalTimer
@@ -143,7 +140,9 @@ type Machine struct {
 
 // New returns a Machine without rooms or links.
 func New(options Options) *Machine {
-	m := &Machine{options: options, peers: make(map[string]*Peer), timedRooms: make(map[*Room]struct{}), searches: make(map[string]*Room), congestedPeers: make(map[*Peer]struct{})}
+	m := &Machine{options: options, peers: make(map[string]*Peer), timedRooms: make(map[*Room]struct{})}
+	m.announcer = announcer{machine: m, searches: make(map[string]*Room)}
+	m.pacer = pacer{getQueuedSize: options.GetQueuedSize, congestedPeers: make(map[*Peer]struct{})}
 	m.refusalTimer = newRefusalTimer(options)
 	m.self = m.EnsurePeer(options.ServerName)
 	m.self.incarnation = options.Incarnation
@@ -173,7 +172,7 @@ func (m *Machine) getEffects() *Ready {
 // Tick runs the machine's timers.
 func (m *Machine) Tick() {
 	m.ExpireOrigins()
-	m.startQueuedRounds()
+	m.announcer.startQueuedRounds()
 	hashBudget := maxHashCostPerTick
 	for r := range m.timedRooms {
 		isHashing, isBootstrapping, isAwaitingParents := m.advanceDigests(r, &hashBudget), m.advanceBootstrap(r), m.advanceParentFetch(r)

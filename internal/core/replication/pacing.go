@@ -22,8 +22,15 @@ var maxQueuedSizes = [priorityCount]int{priorityActive: 8 << 20, priorityIdle: 2
 // maxResumedExchangeCount bounds the waiting exchanges of one peer and priority that a finalisation tries again.
 const maxResumedExchangeCount = 1024
 
-func (m *Machine) isCongested(p *Peer, priority exchangePriority) bool {
-	queuedSize := m.options.GetQueuedSize(p)
+// pacer postpones the exchanges with peers whose links are congested.
+type pacer struct {
+	getQueuedSize func(*Peer) int
+	// congestedPeers may have postponed exchanges.
+	congestedPeers map[*Peer]struct{}
+}
+
+func (c *pacer) isCongested(p *Peer, priority exchangePriority) bool {
+	queuedSize := c.getQueuedSize(p)
 	for _, frame := range p.frames {
 		queuedSize += len(frame)
 	}
@@ -31,27 +38,27 @@ func (m *Machine) isCongested(p *Peer, priority exchangePriority) bool {
 }
 
 // postponeIfCongested reports whether the exchange with o must wait for a later finalisation, and then schedules that.
-func (m *Machine) postponeIfCongested(o *Origin) bool {
+func (c *pacer) postponeIfCongested(o *Origin) bool {
 	priority, hasEntries := priorityIdle, func(writer *Origin) bool { return writer.Entries.CountEntries() > 0 }
 	if o.request != nil || o.Room.bootstrap != nil || slices.ContainsFunc(o.Room.Origins, hasEntries) {
 		priority = priorityActive
 	}
-	if !m.isCongested(o.Peer, priority) {
+	if !c.isCongested(o.Peer, priority) {
 		return false
 	}
 	if !o.isPostponed[priority] {
 		o.isPostponed[priority], o.Peer.postponed[priority] = true, append(o.Peer.postponed[priority], o)
-		m.congestedPeers[o.Peer] = struct{}{}
+		c.congestedPeers[o.Peer] = struct{}{}
 	}
 	return true
 }
 
 // ResumeExchanges marks the rooms whose exchanges have waited for a link as dirty, at the start of a finalisation.
 func (m *Machine) ResumeExchanges() {
-	for p := range m.congestedPeers {
+	for p := range m.pacer.congestedPeers {
 		remainingCount := 0
 		for priority := range priorityCount {
-			if queue := p.postponed[priority]; len(queue) > 0 && !m.isCongested(p, priority) {
+			if queue := p.postponed[priority]; len(queue) > 0 && !m.pacer.isCongested(p, priority) {
 				count := min(len(queue), maxResumedExchangeCount)
 				for _, o := range queue[:count] {
 					if _, isLoaded := p.origins[o]; isLoaded {
@@ -64,7 +71,7 @@ func (m *Machine) ResumeExchanges() {
 			remainingCount += len(p.postponed[priority])
 		}
 		if remainingCount == 0 {
-			delete(m.congestedPeers, p)
+			delete(m.pacer.congestedPeers, p)
 		}
 	}
 }

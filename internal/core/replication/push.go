@@ -56,7 +56,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		startsPushing := !remote.isPushing && (mayRead || enteringUserID != "")
 		isAnswer := remote.request != nil && (mayRead || remote.needsControlEvents && remote.wasAdmitted())
 		isAskDue := !remote.isPushing && remote.isAwaitingWatermarks && !remote.hasAskedForWatermarks
-		isPostponed := (startsPushing || isAnswer || isAskDue) && m.postponeIfCongested(remote)
+		isPostponed := (startsPushing || isAnswer || isAskDue) && m.pacer.postponeIfCongested(remote)
 		if isPostponed && !remote.isPushing {
 			continue
 		}

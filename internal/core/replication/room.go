@@ -35,7 +35,7 @@ type Room struct {
 	directory Directory
 	// bootstrap is set while this server is bootstrapping the room.
 	bootstrap *bootstrap
-	// roundRequestedAt is the last call of requestRound, or zero. isRoundQueued is set while the room is in the roundQueue.
+	// roundRequestedAt is the last call of requestRound, or zero. isRoundQueued is set while the room is in announcer.queue.
 	roundRequestedAt clock.Time
 	isRoundQueued    bool
 	fetch            historyFetch
