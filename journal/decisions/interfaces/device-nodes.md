@@ -61,10 +61,23 @@ The [protocol](../../../proto/README.md#moving-to-another-node) has the result. 
 | Close the target after a fixed 5.5 s | A device that stops reading sees neither the answer nor the close of its old connection, and would lose its lease (P6). So the target gets keep-alives, and only a frame of the old connection ends the wait. |
 | Move in calls of every size | Not built, and not measured. Another edge answers with a snapshot. In a call of over 128, no report has confirmed the keys of a join, so every sender would repeat its key. |
 
+Three voters and one further node on 32 cores, 11,891 devices that join 1,800 meetings in 30 s, and a device round trip of 80 ms. The figures are those of the last 5,895 joins, in three alternating pairs without a violation:
+
+| | Redirect, ea10b69d | Move, 94c12661 |
+| --- | --- | --- |
+| Join p50, ms | 418, 418, 418 | 418, 416, 416 |
+| Join p99, ms | 750, 754, 754 | 449, 436, 438 |
+| The leader's open files at the end; the other nodes have about 3,680 each | 1,115, 1,077, 1,090 | 1,011, 1,013, 1,019 |
+| The leader's CPU time, s | 20.6, 20.1, 20.7 | 24.1, 23.1, 23.5 |
+| Each other voter's, s | 19.0 to 19.9 | 20.3 to 21.4 |
+| Delivery reports that listed an overdue device | 0, 0, 0 | 4,772, 4,300, 5,005 |
+
 What a move still costs:
 
 - One resume for the core, which a redirect did not need. A leader that sheds joins or is in its takeover therefore asks for none.
 - A key that reaches the old outbox during the last round trip stays unacknowledged there. The device fetches it again, but that node's reports for the room wait for up to 9 s, as after any reconnection
-  to another node. An unmute in that time takes 4.75 s.
+  to another node. I expected that to be negligible. In simulated calls of 24 that gain a member every 2 s, with a sixth of the joins on the leader, 29 of 881 leaves took over 2 s to lock out (nine seeds).
+  The worst of three seeds took 9.4 s, against 0.64 s without moves. P4 held. An unmute can wait 4.75 s in the same way, but none of those runs' took over 0.5 s.
+  Dropping the old outbox's keys when no sender waits for them left 19 of the 881, and was not kept: most of the delays are a rotation's own key. Removing them needs the old connection to stay open for a last acknowledgement.
 - A leave that the old connection had yet to report comes without its reason, since the snapshot only omits the member.
 - If the target is lost just after it has passed on the resume, the device reconnects like that node's other devices. So it does if the core decides a resume after the device has given it up.
