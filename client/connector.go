@@ -235,7 +235,7 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	return c.dialAt
 }
 
-// avoidNode moves every known address of the node of tried to the back. Its own URL is last, so that aliases take turns.
+// avoidNode moves every known address of the node of tried to the back. Its own URL is last, so that aliases alternate.
 func (c *connector) avoidNode(tried *connection) {
 	addresses := append(c.addresses.ListAliases(tried.serverURL), tried.serverURL, tried.ipAddress)
 	c.addresses.Avoid(addresses...)

@@ -56,7 +56,7 @@ NO_GHOST  RENEWAL_ORDER   departure_age<=2
 DEPOSED
 DEPOSED   QUORUM          departure_age<6
 DEPOSED   TERM_CHECK      departure_age<6
-DEPOSED   SEAL_DATING     departure_age<6
+DEPOSED   BATCH_DATING     departure_age<6
 DEPOSED   VOTE_GUARD      departure_age<6
 CASES
 

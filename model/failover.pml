@@ -14,8 +14,8 @@ byte term[3] = 1;
 bool is_elected;           /* node 1 leads term 2 */
 byte departure_age = NONE; /* since it committed the leave */
 
-/* Node 0's commit: sealed, confirmed by one other node, released. */
-byte seal_age = NONE;
+/* Node 0's commit: finalised, confirmed by one other node, released. */
+byte batch_age = NONE;
 bool is_asked[3], is_acknowledged, is_confirmed;
 
 byte renewal_age = NONE;           /* the renewal in flight to the peer */
@@ -34,7 +34,7 @@ byte confirmed_age = KEY_VALIDITY; /* the peer's date of the last one, from whic
 #endif
 
 inline end_commit() {
-  seal_age = NONE;
+  batch_age = NONE;
   is_asked[1] = false;
   is_asked[2] = false;
   is_acknowledged = false;
@@ -52,7 +52,7 @@ inline answer_heartbeat(node) {
 
 active proctype failover() {
   do
-  :: d_step { advance(departure_age, LOCKOUT_LIMIT); advance(seal_age, KEY_VALIDITY);
+  :: d_step { advance(departure_age, LOCKOUT_LIMIT); advance(batch_age, KEY_VALIDITY);
        advance(renewal_age, KEY_VALIDITY); advance(confirmed_age, KEY_VALIDITY) }
 
   /* Nodes 1 and 2 are a majority. */
@@ -68,18 +68,18 @@ active proctype failover() {
 #endif
 
   /* Node 0. Its core may run on after Raft has left the term. */
-  :: d_step { seal_age == NONE -> seal_age = 0; is_asked[1] = term[0] == 1; is_asked[2] = term[0] == 1 }
+  :: d_step { batch_age == NONE -> batch_age = 0; is_asked[1] = term[0] == 1; is_asked[2] = term[0] == 1 }
   :: d_step { is_asked[1] -> answer_heartbeat(1) }
   :: d_step { is_asked[2] -> answer_heartbeat(2) }
   :: d_step { is_acknowledged && is_leading -> is_confirmed = true }
   /* As a follower it gets a read index from its successor. */
-  :: d_step { seal_age != NONE && term[0] == 2 && is_leading -> is_confirmed = true }
-  :: d_step { seal_age != NONE -> end_commit() }
-  :: d_step { seal_age != NONE && has_quorum && renewal_age == NONE ->
-#ifdef WITHOUT_SEAL_DATING
+  :: d_step { batch_age != NONE && term[0] == 2 && is_leading -> is_confirmed = true }
+  :: d_step { batch_age != NONE -> end_commit() }
+  :: d_step { batch_age != NONE && has_quorum && renewal_age == NONE ->
+#ifdef WITHOUT_BATCH_DATING
        renewal_age = 0;
 #else
-       renewal_age = seal_age;
+       renewal_age = batch_age;
 #endif
        end_commit() }
 

@@ -37,8 +37,8 @@ func runAuthorityTheft(t *testing.T, rotationCount int) {
 		added.waitUntilReady()
 		return added
 	}
-	witness, uninvolved := addServer("witness.test", authority), addServer("uninvolved.test", authority)
-	servers := []*operator{north, south, witness, uninvolved}
+	watcher, uninvolved := addServer("watcher.test", authority), addServer("uninvolved.test", authority)
+	servers := []*operator{north, south, watcher, uninvolved}
 	requireSuccess(t, os.CopyFS(thief.directory, os.DirFS(authority.directory)))
 	requireSuccess(t, os.Chmod(thief.resolvePath("authority.key"), 0o600))
 	roomID := north.runCommand("room", "create", "--public", "--as", "alice")
@@ -52,23 +52,23 @@ func runAuthorityTheft(t *testing.T, rotationCount int) {
 		_, err := attendee.call.Leave(newStepContext(t))
 		requireSuccess(t, err)
 	}
-	attendCall(witness, "bob")
+	attendCall(watcher, "bob")
 	attendCall(south, "carol")
 	requireSuccess(t, south.process.Stop())
 
 	t.Log("The thief adds a server, whose user attends a call. The stopped server, which is in the room, never learns of it.")
 	added := addServer("added.test", thief)
 	attendCall(added, "eve")
-	for _, o := range []*operator{north, witness} {
+	for _, o := range []*operator{north, watcher} {
 		o.waitForOutput("@eve:added.test", "user", "export", "@eve:added.test")
 	}
 	for range rotationCount {
 		key, _, err := ed25519.GenerateKey(nil)
 		requireSuccess(t, err)
-		thief.runCommand("directory", "rotate-key", "witness.test", directory.FormatPublicKey(key))
+		thief.runCommand("directory", "rotate-key", "watcher.test", directory.FormatPublicKey(key))
 	}
 	north.runCommand("directory", "publish", "--file", thief.resolvePath("directory.toml"))
-	for _, o := range []*operator{added, north, witness, uninvolved} {
+	for _, o := range []*operator{added, north, watcher, uninvolved} {
 		requireSuccess(t, o.process.Stop())
 	}
 
@@ -99,7 +99,7 @@ func runAuthorityTheft(t *testing.T, rotationCount int) {
 	north.runCommand("directory", "publish", "--file", authority.resolvePath("directory.toml"))
 	key, _, err = ed25519.GenerateKey(nil)
 	requireSuccess(t, err)
-	authority.runCommand("directory", "rotate-key", "witness.test", directory.FormatPublicKey(key)) // Never published.
+	authority.runCommand("directory", "rotate-key", "watcher.test", directory.FormatPublicKey(key)) // Never published.
 	uninvolved.waitForOutput("later.test", "directory", "show", "--file", uninvolved.resolvePath("data/directory.toml"))
 	requireSuccess(t, uninvolved.process.Stop())
 	requireSuccess(t, uninvolved.process.Start())

@@ -64,7 +64,7 @@ const (
 	// maxPromptHandshakeWait is the wait after which a Handshake yields to later ones. P5: a joiner needs up to five round
 	// trips and two writes more for its roster or its retry hint, whereas a refused handshake is a hint itself.
 	maxPromptHandshakeWait = 3 * time.Second
-	// maxHandshakeWait is the wait after which a Handshake is refused at its turn. It is P5's 10 s less four round trips of 1 s,
+	// maxHandshakeWait is the wait after which a Handshake is refused when it is scheduled. It is P5's 10 s less four round trips of 1 s,
 	// the join's own wait of 1 s, and MaxPace.
 	maxHandshakeWait = 4 * time.Second
 	// burstDuration is the size of the bucket, and maxDebtDuration how far it can be overdrawn. Both are
@@ -77,7 +77,7 @@ const (
 	dispatchGroupSize = 32
 )
 
-// Task is work that waits for its turn. Run must not block.
+// Task is work that waits to be scheduled. Run must not block.
 type Task interface{ Run() }
 
 type queuedTask struct {
@@ -159,8 +159,8 @@ func (b *Budget) Submit(class Class, cost int, task Task, now clock.Time) {
 	b.mutex.Lock()
 	b.refill(now)
 	b.controller.hasReturningDevices = b.controller.hasReturningDevices || class == Resume
-	isTurn := len(b.queues[class].tasks) == 0 && b.takeTurn(class, queued, now)
-	if !isTurn {
+	isAdmitted := len(b.queues[class].tasks) == 0 && b.admitTask(class, queued, now)
+	if !isAdmitted {
 		b.queues[class].tasks = append(b.queues[class].tasks, queued)
 		if b.dispatcherCount == 0 {
 			b.dispatcherCount = 1
@@ -168,7 +168,7 @@ func (b *Budget) Submit(class Class, cost int, task Task, now clock.Time) {
 		}
 	}
 	b.mutex.Unlock()
-	if isTurn {
+	if isAdmitted {
 		task.Run()
 	}
 }
@@ -183,7 +183,7 @@ func (w waiter) Run() { close(w.admitted) }
 
 var errLateHandshake = fmt.Errorf("the handshake has waited for over %v: %w", maxHandshakeWait, context.DeadlineExceeded)
 
-// Wait returns when it is the caller's turn, or with the error of ctx. For a Handshake whose turn comes too late, it returns
+// Wait returns when the caller is scheduled, or with the error of ctx. For a Handshake that is scheduled too late, it returns
 // an error that wraps context.DeadlineExceeded.
 func (b *Budget) Wait(ctx context.Context, class Class, cost int) error {
 	waiting, queuedAt := waiter{ctx: ctx, admitted: make(chan struct{})}, b.options.Clock.Now()
@@ -214,41 +214,41 @@ func (b *Budget) refill(now clock.Time) {
 	}
 }
 
-// takeTurn reports whether first, the first task of class, may run now, and if so charges its cost.
-func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
+// admitTask reports whether first, the first task of class, may run now, and if so charges its cost.
+func (b *Budget) admitTask(class Class, first queuedTask, now clock.Time) (isAdmitted bool) {
 	if class == Join {
-		isTurn = now < b.busyAt && b.hasSpareCPU(0) && b.estimateResumeBacklog() < maxJoinPace && b.getLongestWait(now) < maxJoinWait &&
-			(b.hasCapacityForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
-		if isTurn {
+		isAdmitted = now < b.busyAt && b.hasSpareCPU(0) && b.estimateResumeBacklog() < maxJoinPace && b.getLongestWait(now) < maxJoinWait &&
+			(b.hasCapacityForJoin(first.cost, now) || b.takeGuaranteedShare(class, first, now))
+		if isAdmitted {
 			b.admittedCost += first.cost
 			b.cpu.chargeAdmission()
 		}
-		return isTurn
+		return isAdmitted
 	}
-	isTurn = (b.tokens > 0 && !b.isOutranked(class, now)) || (class != Redial && b.takeGuaranteedTurn(class, first, now))
-	if isTurn {
+	isAdmitted = (b.tokens > 0 && !b.isOutranked(class, now)) || (class != Redial && b.takeGuaranteedShare(class, first, now))
+	if isAdmitted {
 		b.spend(first.cost)
 	}
-	if isTurn && class.isUnmarkedHandshake() {
+	if isAdmitted && class.isUnmarkedHandshake() {
 		b.cpu.chargeAdmission()
 	}
-	return isTurn
+	return isAdmitted
 }
 
-// takeGuaranteedTurn reports whether first may run within the minimum share of class, and if so uses that share.
+// takeGuaranteedShare reports whether first may run within the minimum share of class, and if so uses that share.
 // It spaces tasks evenly, because a host that is short of packets would lose a burst.
-func (b *Budget) takeGuaranteedTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
+func (b *Budget) takeGuaranteedShare(class Class, first queuedTask, now clock.Time) (isAdmitted bool) {
 	own := &b.queues[class]
 	spacing := time.Duration(first.cost / (minShares[class] * b.controller.rate) * float64(time.Second))
 	if class.isUnmarkedHandshake() && b.isCPUExhausted() {
 		spacing = max(spacing, b.cpu.getAdmissionSpacing(minShares[class]))
 	}
 	// A task that has only just arrived waits for its spacing, so a short queue cannot bypass the budget.
-	turnAt := max(own.guaranteedAt, first.queuedAt).Add(spacing)
-	if now < turnAt {
+	dueAt := max(own.guaranteedAt, first.queuedAt).Add(spacing)
+	if now < dueAt {
 		return false
 	}
-	own.guaranteedAt = max(turnAt, now.Add(-burstDuration))
+	own.guaranteedAt = max(dueAt, now.Add(-burstDuration))
 	return true
 }
 
@@ -290,7 +290,7 @@ func (b *Budget) getDispatchInterval() time.Duration {
 	return dispatchInterval
 }
 
-// dispatchTasks runs the tasks whose turn it is.
+// dispatchTasks runs the tasks that admitTask admits.
 func (b *Budget) dispatchTasks() {
 	runCount := 0
 	for task := b.takeTask(); task != nil; task = b.takeTask() {
@@ -327,11 +327,11 @@ func (b *Budget) takeTask() Task {
 		for len(waiting.tasks) > 0 && isAbandoned(waiting.tasks[0].task) {
 			waiting.removeFirst()
 		}
-		isTurn := len(waiting.tasks) > 0 && b.takeTurn(class, waiting.tasks[0], now)
-		if isTurn && class == Handshake {
+		isAdmitted := len(waiting.tasks) > 0 && b.admitTask(class, waiting.tasks[0], now)
+		if isAdmitted && class == Handshake {
 			return waiting.removeFirstSince(now.Add(-maxPromptHandshakeWait))
 		}
-		if isTurn {
+		if isAdmitted {
 			return waiting.removeFirst()
 		}
 		isEmpty = isEmpty && len(waiting.tasks) == 0

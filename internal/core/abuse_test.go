@@ -125,7 +125,7 @@ func createMarks(origin string, count int) (marks []*pb.StreamMark) {
 	return marks
 }
 
-func TestBanOfAnOutsiderDoesNotLetItsServerRead(t *testing.T) {
+func TestBanOfANonMemberDoesNotLetItsServerRead(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		a := f.servers["a"]
 		roomID := a.createPrivateRoom()
@@ -142,16 +142,16 @@ func TestBanOfAnOutsiderDoesNotLetItsServerRead(t *testing.T) {
 	})
 }
 
-func TestOutsiderStoresABoundedNumberOfEvents(t *testing.T) {
+func TestNonMemberStoresABoundedNumberOfEvents(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		a, m := f.servers["a"], f.servers["m"]
 		roomID := a.createPrivateRoom()
 		heads, countBefore := a.listHeads(roomID), a.countEvents()
 		for range 2 {
-			outsider := m.newForger(roomID)
-			must(0, f.injectEvents("m", "a", roomID, outsider.signJoins(replication.MaxNonMemberEventCount+1, heads...)...))
-			outsider.sequence = 0
-			must(0, f.injectEvents("m", "a", roomID, outsider.signJoins(1, heads...)...))
+			nonMember := m.newForger(roomID)
+			must(0, f.injectEvents("m", "a", roomID, nonMember.signJoins(replication.MaxNonMemberEventCount+1, heads...)...))
+			nonMember.sequence = 0
+			must(0, f.injectEvents("m", "a", roomID, nonMember.signJoins(1, heads...)...))
 		}
 		if count := a.countEvents() - countBefore; count != replication.MaxNonMemberEventCount {
 			t.Errorf("%v events were stored, expected %d", count, replication.MaxNonMemberEventCount)
@@ -177,7 +177,7 @@ func TestFalseOfferLearnsNeitherTheRoomIDNorEvents(t *testing.T) {
 			must(0, f.inject("m", "c", &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Offer{Offer: offer}}))
 			time.Sleep(4 * time.Second)
 			if !slices.Contains(f.servers["b"].listUsers(roomID), "@entrant:c") {
-				t.Error("the entry through the real resident failed")
+				t.Error("the entry through the real replica failed")
 			}
 			// "phone" is the device ID, which only a call entry holds.
 			if hasSent(roomID) != knowsRoomID || hasSent("phone") {
@@ -371,7 +371,7 @@ func TestFrameWithTooManyFieldsIsRefusedBeforeDecoding(t *testing.T) {
 	})
 }
 
-func TestOutsidersSummaryRenewsNobody(t *testing.T) {
+func TestNonMembersSummaryRenewsNobody(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, _ := f.startCall(abm[:2])
 		f.cut("a", "b")

@@ -27,7 +27,7 @@ func TestEventThatALoadAttachesIsListedAndIndexed(t *testing.T) {
 	parent := h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_Name{Name: &pb.RoomName{Name: "Plan"}}}, head)
 	parentEvent := h.events[len(h.events)-1]
 	h.events = nil // The next events begin their streams again.
-	rejected := h.appendMember("@outsider:c", creator, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, parent)
+	rejected := h.appendMember("@nonmember:c", creator, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, parent)
 	waiting := h.events[:1:1]
 	h.events = nil
 	ban := h.appendMember(creator, member, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, rejected)

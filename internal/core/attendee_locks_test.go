@@ -63,7 +63,7 @@ func TestLockAfterADowntimeKeepsTheAttendeesWhoJoinedDuringIt(t *testing.T) {
 			}
 		}
 		time.Sleep(5 * time.Second)
-		b.join("outsider", roomID).expectDenial(pb.DenialCause_DENIAL_CAUSE_NOT_INVITED)
+		b.join("nonmember", roomID).expectDenial(pb.DenialCause_DENIAL_CAUSE_NOT_INVITED)
 		f.expectRoster(roomID, abc[:2], "@later:b", "@present:b")
 	})
 }

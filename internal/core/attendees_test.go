@@ -133,7 +133,7 @@ func TestLockKeepsPresentAndRecentAttendeesOnly(t *testing.T) {
 		controlCount := a.countControlEvents(roomID)
 		present.rejoinAfterEnd()
 		b.attend("reloading", roomID)
-		for _, user := range []string{"earlier", "removed", "outsider"} {
+		for _, user := range []string{"earlier", "removed", "nonmember"} {
 			b.join(user, roomID).expectDenial(pb.DenialCause_DENIAL_CAUSE_NOT_INVITED)
 		}
 		f.expectRoster(roomID, abc, "@cut:c", "@present:b", "@reloading:b")

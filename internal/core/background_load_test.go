@@ -170,7 +170,7 @@ func TestLoadLetsNoFurtherAccountReportADeparture(t *testing.T) {
 		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@banned:a", requests.ActionBan, ""))
 		release := a.restartWithBlockedLoad(roomID)
 		defer release()
-		reporters := map[*testDevice]string{devices[0]: "@banned:a", otherDevices[0]: "@late:a", departed: "@witness:a"}
+		reporters := map[*testDevice]string{devices[0]: "@banned:a", otherDevices[0]: "@late:a", departed: "@reporter:a"}
 		for subject := range reporters {
 			subject.connect(true)
 		}

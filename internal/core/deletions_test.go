@@ -348,8 +348,8 @@ func (c *churn) runStep(names []string) {
 	c.watchRosters(time.Duration(1+c.random.IntN(2)*c.random.IntN(60)) * time.Second)
 }
 
-// heal links all servers, wipes one or takes it out of the room for a while, and gives each a new member.
-func (c *churn) heal(names []string) (witnesses []*testDevice) {
+// reconnectServers links all servers, wipes one or takes it out of the room for a while, and gives each a new member.
+func (c *churn) reconnectServers(names []string) (observers []*testDevice) {
 	for index, name := range names {
 		for _, other := range names[:index] {
 			if c.getLink(name, other) == nil {
@@ -377,10 +377,10 @@ func (c *churn) heal(names []string) (witnesses []*testDevice) {
 	}
 	for _, name := range names {
 		c.addMember(c.servers[name])
-		witnesses = append(witnesses, c.live[len(c.live)-1])
+		observers = append(observers, c.live[len(c.live)-1])
 	}
 	c.watchRosters(limits.LeaseDelay)
-	return witnesses
+	return observers
 }
 
 // ROLLCALL_TEST_SEED_COUNT runs more seeds.
@@ -400,13 +400,13 @@ func TestServersWithDifferentPeriodsConvergeAndReviveNobody(t *testing.T) {
 				f.setRetention(periods)
 				c.roomID = f.servers["a"].createRoom()
 				for range 4 {
-					witnesses := c.heal(names)
+					observers := c.reconnectServers(names)
 					var expected []string
 					for _, device := range c.live {
 						expected = append(expected, device.userID)
 					}
 					f.expectRoster(c.roomID, names, expected...)
-					f.expectSameView(witnesses...)
+					f.expectSameView(observers...)
 					for range 15 {
 						c.runStep(names)
 					}

@@ -25,7 +25,7 @@ func TestProvenDepartureCountsOnlyAfterAStartAndFromAnAccountThatMayJoin(t *test
 		reporter string
 		delay    time.Duration
 		expected bool
-	}{{"@witness:a", time.Second, true}, {"@banned:a", time.Second, false}, {"@witness:a", limits.ConvergenceTimeout, false}} {
+	}{{"@reporter:a", time.Second, true}, {"@banned:a", time.Second, false}, {"@reporter:a", limits.ConvergenceTimeout, false}} {
 		runFederation(t, abc[:1], func(f *testFederation) {
 			a := f.servers["a"]
 			roomID, devices := f.startCall(abc[:1])

@@ -11,7 +11,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func TestDroppedJoinEndsAMembershipOnlyAfterTheWholeHeal(t *testing.T) {
+func TestDroppedJoinEndsAMembershipOnlyAfterTheWholeBacklog(t *testing.T) {
 	for name, finalRule := range map[string]pb.JoinRule{"reversed lock": pb.JoinRule_JOIN_RULE_PUBLIC, "lasting lock": pb.JoinRule_JOIN_RULE_INVITE} {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, abc[:2], func(f *testFederation) {

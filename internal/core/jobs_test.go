@@ -141,7 +141,7 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 			leaver.leave()
 			time.Sleep(tickInterval / 4)
 			if !a.isBusy(roomID) {
-				t.Error("the resolution ended in one turn, expected a job")
+				t.Error("the resolution ended in one iteration, expected a job")
 			}
 			f.expectRoster(otherRoomID, abc[:1], "@late:a", "@u:a")
 			f.expectRoster(roomID, abc[:1], "@u:a", "@u:m")
@@ -299,7 +299,7 @@ func TestLoadThatFillsAPeersQueueStopsReadingItsLink(t *testing.T) {
 	})
 }
 
-// The room's only server has lost its disk, and has yet to attach the join that makes it a resident.
+// The room's only server has lost its disk, and has yet to attach the join that makes it a current replica.
 func TestRoomIsNotReportedAbsentWhileItsReplayIsAttached(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a := f.servers["a"]

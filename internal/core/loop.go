@@ -11,7 +11,7 @@ import (
 )
 
 // lane is one queue of the event loop. The loop takes commitLane first and otherwise any lane that has a task, with
-// equal chances; see peerTurn for the exception. So a keep-alive or a ban waits for a few peers and reads, and not for all of them.
+// equal chances; see peerTimeSlice for the exception. So a keep-alive or a ban waits for a few peers and reads, and not for all of them.
 type lane uint8
 
 const (
@@ -63,10 +63,10 @@ func (e *Engine) runLoop() {
 	// The other threads wait for the loop's results, so it must not wait for them; see journal/decisions/speed/loop-priority.md.
 	var boost cpu.Boost
 	defer boost.Stop()
-	var turn peerTurn
+	var timeSlice peerTimeSlice
 	for e.loop.Err == nil {
 		var next *task
-		if turn.isRunning {
+		if timeSlice.isRunning {
 			next = <-e.lanes[peerLane]
 		} else {
 			next = e.takeTask()
@@ -76,18 +76,18 @@ func (e *Engine) runLoop() {
 		duration := time.Since(startedAt)
 		e.options.Metrics.laneDurations[next.lane].Add(int64(duration))
 		boost.RecordWork(startedAt, duration)
-		turn.recordTask(next.lane, duration, len(e.lanes[peerLane]) > 0)
+		timeSlice.recordTask(next.lane, duration, len(e.lanes[peerLane]) > 0)
 	}
 }
 
-// peerTurn lets peerLane keep the loop for as long as the other lanes have just made it wait, up to maxTaskDuration. A hundred
+// peerTimeSlice lets peerLane keep the loop for as long as the other lanes have just made it wait, up to maxTaskDuration. A hundred
 // peers have one short task each, and each would otherwise wait for a finalisation and a long task of an edge.
-type peerTurn struct {
+type peerTimeSlice struct {
 	credit    time.Duration
 	isRunning bool
 }
 
-func (t *peerTurn) recordTask(finished lane, duration time.Duration, isPeerWaiting bool) {
+func (t *peerTimeSlice) recordTask(finished lane, duration time.Duration, isPeerWaiting bool) {
 	switch {
 	case !isPeerWaiting:
 		t.credit = 0

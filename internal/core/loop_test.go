@@ -88,7 +88,7 @@ func TestBacklogOfReadsAndPeersDelaysNoOtherLane(t *testing.T) {
 
 func TestPeersWithShortTasksGetAsMuchTimeAsEdgesWithLongOnes(t *testing.T) {
 	runWithEngine(t, func(e *Engine) {
-		// The peers need five turns. By number alone, about 100 tasks of the edges would precede their last.
+		// The peers need five time slices. By number alone, about 100 tasks of the edges would precede their last.
 		const peerCount, edgeCount, maxEdgeCount = 100, 200, 45
 		release := blockLoop(e)
 		durations := map[lane]time.Duration{peerLane: maxTaskDuration / 20, edgeLane: maxTaskDuration}

@@ -313,7 +313,7 @@ func TestMigrationRestoresNoSupersededRepetition(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		f.expectRoomVersion(roomID, abc, event.RoomVersion3)
 		f.expectJoinRule(roomID, abc, pb.JoinRule_JOIN_RULE_PUBLIC)
-		if err := f.servers["c"].joinRoom("outsider", roomID); err != nil {
+		if err := f.servers["c"].joinRoom("nonmember", roomID); err != nil {
 			f.t.Errorf("a join after the migration failed: %v", err)
 		}
 	})
@@ -365,13 +365,13 @@ func TestMigrationRetainsWhatNoUpgradeRestores(t *testing.T) {
 		"lock": {func(b *testServer, roomID string) {
 			must(b.federation.servers["a"].engine.SetJoinRule(context.Background(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
 		}, func(f *testFederation, roomID string) {
-			expectErrorCode(f.t, f.servers["c"].joinRoom("outsider", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "lost a lock")
+			expectErrorCode(f.t, f.servers["c"].joinRoom("nonmember", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "lost a lock")
 			if rule := must(f.servers["c"].engine.GetRoom(f.t.Context(), roomID, "@u:c")).JoinRule; rule != pb.JoinRule_JOIN_RULE_INVITE {
 				f.t.Errorf("GetRoom has the join rule %v, expected the lock", rule)
 			}
 			must(f.servers["a"].engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_PUBLIC))
 			time.Sleep(time.Second)
-			must(0, f.servers["c"].joinRoom("outsider", roomID))
+			must(0, f.servers["c"].joinRoom("nonmember", roomID))
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

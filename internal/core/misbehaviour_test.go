@@ -50,7 +50,7 @@ func (s *testServer) signNext(roomID string, body *pb.Event) (signed *event.Even
 	return signed
 }
 
-func resign(original *event.Event, key ed25519.PrivateKey, change func(*pb.Event)) *event.Event {
+func signModifiedCopy(original *event.Event, key ed25519.PrivateKey, change func(*pb.Event)) *event.Event {
 	body := proto.CloneOf(original.Body)
 	change(body)
 	return must(event.Sign(body, key))
@@ -79,9 +79,9 @@ func TestForgedEventsAreRefusedWithTheirCause(t *testing.T) {
 		foreignSender.Sender = "@u:b"
 		for cause, forged := range map[string]*pb.SignedEvent{
 			"bad event signature":   {Body: genuine.Signed.Body, Signature: make([]byte, ed25519.SignatureSize)},
-			"has no key":            resign(genuine, m.key, func(body *pb.Event) { body.Origin, body.Sender = "b", "@u:b" }).Signed,
+			"has no key":            signModifiedCopy(genuine, m.key, func(body *pb.Event) { body.Origin, body.Sender = "b", "@u:b" }).Signed,
 			"is not a user of":      {Body: wire.Encode(foreignSender), Signature: genuine.Signed.Signature},
-			"belongs to room":       resign(genuine, m.key, func(body *pb.Event) { body.RoomId = m.createRoom() }).Signed,
+			"belongs to room":       signModifiedCopy(genuine, m.key, func(body *pb.Event) { body.RoomId = m.createRoom() }).Signed,
 			"limit is":              {Body: make([]byte, limits.MaxEventSize+1)},
 			"malformed event: prot": {Body: []byte{0xff}},
 		} {
@@ -197,7 +197,7 @@ func TestEndlessGraphIsBoundedAndHarmsOnlyItsOrigin(t *testing.T) {
 		template := m.signNext(roomID, event.NewMemberBody("@x:m", "@x:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 		removal := &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{MembershipPrefixes: make([]uint64, limits.MaxCallSize)}}
 		for index := range uint64(2 * maxPendingSize / (8 * limits.MaxCallSize)) {
-			must(0, f.injectEvents("m", "a", roomID, resign(template, m.key, func(body *pb.Event) {
+			must(0, f.injectEvents("m", "a", roomID, signModifiedCopy(template, m.key, func(body *pb.Event) {
 				body.Sequence, body.Content, body.ControlParents = body.Sequence+index, removal, [][]byte{make([]byte, 32)}
 			})))
 		}

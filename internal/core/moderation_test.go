@@ -39,7 +39,7 @@ func (f *testFederation) signAfterSlowChain(roomID string, count int, bodies []*
 	return events
 }
 
-// The resident approves only the user for whom the entry began.
+// The source of the bootstrap approves only the user for whom the entry began.
 func TestEntrantAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
 	setControlQuota(t, 8192)
 	for name, listBodies := range moderationCases {

@@ -25,7 +25,7 @@ func (f *testFederation) injectFalseBans(roomID string, isRelayed bool) int {
 	return f.servers["a"].getGraphStats(roomID).ProofNodeCount
 }
 
-func TestProofsOfAnOutsiderShareOneQuotaOverAllRooms(t *testing.T) {
+func TestProofsOfANonMemberShareOneQuotaOverAllRooms(t *testing.T) {
 	const quota, allowance = 256, 256 / 64
 	setControlQuota(t, quota)
 	for _, isRelayed := range []bool{false, true} {

@@ -59,7 +59,7 @@ func TestProofAuthorizesOnlyIfEachOfItsEventsIsAuthorized(t *testing.T) {
 		"valid":                  {"@owner:a", "@u:a", moderator, true},
 		"unauthorised promotion": {"@u:a", "@u:a", moderator, false},
 		"cyclic promotion":       {moderator, "@u:a", moderator, false},
-		"unauthorised invite":    {"@owner:a", "@outsider:a", moderator, false},
+		"unauthorised invite":    {"@owner:a", "@nonmember:a", moderator, false},
 		"cyclic invite":          {"@owner:a", moderator, moderator, false},
 		"invite of another user": {"@owner:a", "@u:a", "@other:m", false},
 	} {
@@ -358,7 +358,7 @@ func TestReviewOfAnotherServersBansDelaysNoBan(t *testing.T) {
 	})
 }
 
-func TestMalformedProofMessagesAreRefusedAndOutsidersGetNoProof(t *testing.T) {
+func TestMalformedProofMessagesAreRefusedAndNonMembersGetNoProof(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, _ := f.startCall(abm[:2])
 		ban := f.signUnattachable(roomID, newBan("@u:m", "@u:a"))

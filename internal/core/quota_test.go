@@ -68,9 +68,9 @@ func TestOriginIsSuspendedJustAboveItsQuota(t *testing.T) {
 // Each server is sent another chain, below the quota. Server a builds on its own during a partition.
 func TestServersAgreeOnASuspendedOriginWhicheverEventsTheyHold(t *testing.T) {
 	setControlQuota(t, testControlQuota)
-	for _, residents := range [][]string{abm, {"m", "a", "b"}} {
+	for _, participants := range [][]string{abm, {"m", "a", "b"}} {
 		runFederation(t, []string{"a", "b", "c", "m"}, func(f *testFederation) {
-			roomID, devices := f.startCall(residents)
+			roomID, devices := f.startCall(participants)
 			f.muteServer("m")
 			f.cut("a", "b")
 			a, b := f.servers["a"], f.servers["b"]
@@ -88,7 +88,7 @@ func TestServersAgreeOnASuspendedOriginWhicheverEventsTheyHold(t *testing.T) {
 			f.servers["m"].crash()
 			b.crash()
 			b.start()
-			devices[slices.Index(residents, "b")].connect(true)
+			devices[slices.Index(participants, "b")].connect(true)
 			time.Sleep(limits.ResumeGrace)
 			f.servers["c"].join("u", roomID)
 			time.Sleep(10 * time.Second)

@@ -53,7 +53,7 @@ func TestSimultaneousEntrantsLearnOfEachOther(t *testing.T) {
 	})
 }
 
-func TestEntrantsFindEachOtherWhenTheResidentDiesHalfway(t *testing.T) {
+func TestEntrantsFindEachOtherWhenTheSourceDiesHalfway(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		roomID := f.servers["a"].createRoom()
 		first, second := f.servers["b"].join("u", roomID), f.servers["c"].join("u", roomID)

@@ -135,7 +135,7 @@ func TestBacklogThatPrecedesItsSummaryAdmitsNobody(t *testing.T) {
 	})
 }
 
-func TestPeerWithoutAModeratorDelaysAJoinOnlyForAHeal(t *testing.T) {
+func TestPeerWithoutAModeratorDelaysAJoinOnlyForABacklogSync(t *testing.T) {
 	slow.SkipIfShort(t)
 	runFederation(t, abc, func(f *testFederation) {
 		must(0, f.servers["b"].joinRoom("invitee", f.stallFetchAfterUnban("c")))

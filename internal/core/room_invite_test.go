@@ -55,7 +55,7 @@ func TestLeaveWithoutAnInviteDoesNotShowWhetherTheRoomExists(t *testing.T) {
 		publicID, privateID := f.servers["a"].createRoom(), f.servers["a"].createPrivateRoom()
 		for _, server := range f.servers {
 			for _, roomID := range []string{publicID, privateID, "!" + strings.Repeat("A", 43) + ":a"} {
-				_, err := server.engine.LeaveRoom(context.Background(), roomID, server.getUserID("outsider"))
+				_, err := server.engine.LeaveRoom(context.Background(), roomID, server.getUserID("nonmember"))
 				if err == nil || !strings.Contains(err.Error(), "is not in room") {
 					t.Errorf("LeaveRoom on %s returned %v, expected that the user is not in the room", server.name, err)
 				}

@@ -201,8 +201,8 @@ func TestBadDeviceMessagesGetASpecificErrorAndChangeNothing(t *testing.T) {
 			change(message.GetJoin())
 			return message
 		}
-		outsider := &testDevice{server: f.servers["a"]}
-		outsider.session = must(f.servers["a"].edge.OpenSession(&pb.SessionOpen{UserId: "@outsider:a", DeviceId: "phone"}, outsider))
+		nonMember := &testDevice{server: f.servers["a"]}
+		nonMember.session = must(f.servers["a"].edge.OpenSession(&pb.SessionOpen{UserId: "@nonmember:a", DeviceId: "phone"}, nonMember))
 		for _, test := range []struct {
 			message *pb.ClientMessage
 			code    pb.ErrorCode
@@ -217,7 +217,7 @@ func TestBadDeviceMessagesGetASpecificErrorAndChangeNothing(t *testing.T) {
 			{&pb.ClientMessage{Body: &pb.ClientMessage_Update{Update: &pb.Update{}}}, pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "no membership"},
 		} {
 			test.message.RequestId = 1
-			expectError(t, encodeError(outsider.request(test.message)), test.code, test.cause)
+			expectError(t, encodeError(nonMember.request(test.message)), test.code, test.cause)
 		}
 		f.expectRoster(roomID, abc[:1], "@u:a")
 	})
@@ -228,9 +228,9 @@ func TestOnlyMembersReadAndOnlyInvitedUsersEnter(t *testing.T) {
 		ctx, a, b := context.Background(), f.servers["a"].engine, f.servers["b"].engine
 		roomID, _, err := a.CreateRoom(ctx, "@owner:a", "Closed session", pb.JoinRule_JOIN_RULE_UNSPECIFIED, 0)
 		must(roomID, err)
-		_, err = a.GetRoster(ctx, roomID, "@outsider:a")
+		_, err = a.GetRoster(ctx, roomID, "@nonmember:a")
 		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "not in room")
-		_, err = a.ListEvents(ctx, "@outsider:a", &pb.ListEventsRequest{RoomId: roomID})
+		_, err = a.ListEvents(ctx, "@nonmember:a", &pb.ListEventsRequest{RoomId: roomID})
 		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "not in room")
 		_, err = b.JoinRoom(ctx, roomID, "@invitee:b")
 		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server a refused")

@@ -51,7 +51,7 @@ func (e *Engine) adoptRooms(rooms []preload.Room) error {
 	return group.Wait()
 }
 
-// isAdoptionDue reports whether the adoption takes a turn although another lane has a task. At first the loop belongs to the
+// isAdoptionDue reports whether the adoption runs a task although another lane has a task. At first the loop belongs to the
 // resumes and joins that the failover has held up. Then the adoption keeps to a schedule, with up to half of the loop.
 func (e *Engine) isAdoptionDue() bool {
 	remainingShare := float64(call.AdoptionDeadline-e.loop.Now.Sub(e.options.StartedAt)) / float64(call.AdoptionDeadline-adoptionScheduleStart)

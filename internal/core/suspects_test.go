@@ -165,7 +165,7 @@ func TestSplitRoomAdmitsNobodyThroughALock(t *testing.T) {
 		must(a.engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
 		for range 2 {
 			time.Sleep(20 * time.Second)
-			expectErrorCode(f.t, b.joinRoom("outsider", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "hard limit")
+			expectErrorCode(f.t, b.joinRoom("nonmember", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "hard limit")
 			must(0, b.joinRoom("u", roomID))
 			b.restart()
 			f.muteServer("m")
@@ -174,7 +174,7 @@ func TestSplitRoomAdmitsNobodyThroughALock(t *testing.T) {
 		f.revokeServer("m")
 		f.revokeServer("n")
 		time.Sleep(20 * time.Second)
-		expectErrorCode(f.t, b.joinRoom("outsider", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "invite-only")
+		expectErrorCode(f.t, b.joinRoom("nonmember", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "invite-only")
 		must(0, b.joinRoom("invited", roomID))
 	})
 }

@@ -23,7 +23,7 @@ func (f *testFederation) signSlowEvents(roomID string, forkLength, count int) (e
 	chain := flooder.signInviteChain(forkLength, base)
 	must(0, f.injectEvents("m", "a", roomID, chain...))
 	for range count {
-		body := event.NewMemberBody("@outsider:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
+		body := event.NewMemberBody("@nonmember:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
 		events = append(events, flooder.signEvent(body, base, chain[forkLength-1].ID))
 	}
 	return events
@@ -205,7 +205,7 @@ func TestBanOfAnUnreachableOriginIsProvedByAServerThatAttachedIt(t *testing.T) {
 		time.Sleep(time.Second)
 		receipt := must(c.engine.ChangeMember(ctx, roomID, "@u:c", "@u:m", requests.ActionBan, ""))
 		ban := must(c.engine.options.Store.FindControlEvent(store.HashRoomID(roomID), event.ID(receipt.EventId)))
-		forged := c.newForger(roomID).signEvent(newBan("@outsider:c", "@u:a"), ban.ID)
+		forged := c.newForger(roomID).signEvent(newBan("@nonmember:c", "@u:a"), ban.ID)
 		must(0, f.injectEvents("m", "a", roomID, ban, forged))
 		must(0, f.injectEvents("m", "b", roomID, ban, forged))
 		c.crash()

@@ -98,22 +98,22 @@ func (r *room) estimateJoinCost(id event.MembershipID, isSender bool) (cost int,
 	return cost, r.byID[id] != nil, overloadedPeer
 }
 
-// waitForPeer reports whether a join's turn came before ctx ended.
+// waitForPeer reports whether a join's slot came before ctx ended.
 func (e *Edge) waitForPeer(ctx context.Context, peer *server) bool {
-	delay, isReserved := reserveTurn(&peer.joinAt, e.options.Clock.Now(), peerJoinSpacing, maxJoinDelay/2)
+	delay, isReserved := reserveSlot(&peer.joinAt, e.options.Clock.Now(), peerJoinSpacing, maxJoinDelay/2)
 	return isReserved && e.options.Clock.Sleep(ctx, delay) == nil
 }
 
-// reserveTurn advances the clock.Time in lastAt by spacing, unless that turn would be more than maxDelay away.
-func reserveTurn(lastAt *atomic.Int64, now clock.Time, spacing, maxDelay time.Duration) (delay time.Duration, isReserved bool) {
+// reserveSlot advances the clock.Time in lastAt by spacing, unless that slot would be more than maxDelay away.
+func reserveSlot(lastAt *atomic.Int64, now clock.Time, spacing, maxDelay time.Duration) (delay time.Duration, isReserved bool) {
 	for {
 		previous := lastAt.Load()
-		turn := max(clock.Time(previous).Add(spacing), now)
-		if turn.Sub(now) > maxDelay {
+		slotAt := max(clock.Time(previous).Add(spacing), now)
+		if slotAt.Sub(now) > maxDelay {
 			return maxDelay, false
 		}
-		if lastAt.CompareAndSwap(previous, int64(turn)) {
-			return turn.Sub(now), true
+		if lastAt.CompareAndSwap(previous, int64(slotAt)) {
+			return slotAt.Sub(now), true
 		}
 	}
 }
@@ -129,7 +129,7 @@ func (e *Edge) shedJoin(format string, arguments ...any) error {
 	// hint (P6).
 	if link := e.link.Load(); link != nil && link.isSynchronized.Load() {
 		spacing := max(minSpacing, time.Duration(float64(time.Second)/(retryShare*status.Rate)))
-		delay, _ = reserveTurn(&e.overload.retryAt, e.options.Clock.Now(), spacing, maxRetryDelay-minRetryDelay)
+		delay, _ = reserveSlot(&e.overload.retryAt, e.options.Clock.Now(), spacing, maxRetryDelay-minRetryDelay)
 	}
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minDelay+delay, format, arguments...)
 }

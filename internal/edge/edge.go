@@ -60,9 +60,9 @@ type Edge struct {
 	pendingResumes pendingResumes
 	leases         leaseReplica
 	lapsed         lapsedRooms
-	// rostersSealedAt is the clock.Time of the last seal whose changes all rooms have.
-	rostersSealedAt atomic.Int64
-	// position is the CoreBatch.position of that seal.
+	// rostersFinalizedAt is the clock.Time of the last finalisation whose changes all rooms have.
+	rostersFinalizedAt atomic.Int64
+	// position is the CoreBatch.position of that finalisation.
 	position atomic.Pointer[pb.BatchPosition]
 	// gapStartedAt is the clock.Time of the previous core's last confirmation, until the gap has been logged.
 	gapStartedAt atomic.Int64

@@ -182,8 +182,8 @@ func TestServerSpeaksOnlyForItsOwnMembers(t *testing.T) {
 
 func TestBadKeyMessagesAreRefusedWithTheirCause(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
-		sender, listener, outsider := c.addDevice("a"), c.addDevices("a", 1, false)[0], c.newDevice("a", true)
-		outsider.openSession()
+		sender, listener, nonMember := c.addDevice("a"), c.addDevices("a", 1, false)[0], c.newDevice("a", true)
+		nonMember.openSession()
 		truncated := sender.newBundle(1, 0, listener)
 		truncated.GetKeyBundle().Ciphertexts = nil
 		oversized := &pb.ClientMessage{Body: &pb.ClientMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: make([]uint32, limits.MaxCallSize+1)}}}
@@ -195,7 +195,7 @@ func TestBadKeyMessagesAreRefusedWithTheirCause(t *testing.T) {
 			pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT: sender.trySend(truncated),
 			pb.ErrorCode_ERROR_CODE_TOO_LARGE:        sender.trySend(oversized),
 			pb.ErrorCode_ERROR_CODE_FORBIDDEN:        listener.trySend(listener.newBundle(1, 0, sender)),
-			pb.ErrorCode_ERROR_CODE_NOT_IN_CALL:      outsider.trySend(sender.newBundle(1, 0, listener)),
+			pb.ErrorCode_ERROR_CODE_NOT_IN_CALL:      nonMember.trySend(sender.newBundle(1, 0, listener)),
 			pb.ErrorCode_ERROR_CODE_RATE_LIMITED:     flooded,
 		} {
 			if err == nil || apierror.Encode(err).Code != expected {

@@ -26,8 +26,8 @@ const (
 
 // leaseReplica has the leases of all the server's memberships, on the edge's clock. It is safe for concurrent use.
 type leaseReplica struct {
-	// sealedAt is the clock.Time of the last update by a core that had every lease.
-	sealedAt atomic.Int64
+	// finalizedAt is the clock.Time of the last update by a core that had every lease.
+	finalizedAt atomic.Int64
 	// graceEndsAt is the clock.Time at which the last grace period ends.
 	graceEndsAt atomic.Int64
 
@@ -152,10 +152,10 @@ func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isCurrent bool, conve
 		}
 	}
 	if isCurrent {
-		r.sealedAt.Store(convert(update.AsOfUs))
+		r.finalizedAt.Store(convert(update.AsOfUs))
 	}
 	r.timeline = &pb.LeaseUpdate{
-		AsOfUs: r.sealedAt.Load(), StartedAtUs: convert(update.StartedAtUs), RenewedAtUs: convert(update.RenewedAtUs),
+		AsOfUs: r.finalizedAt.Load(), StartedAtUs: convert(update.StartedAtUs), RenewedAtUs: convert(update.RenewedAtUs),
 		GraceStartedAtUs: convert(update.GraceStartedAtUs), GraceDurationUs: update.GraceDurationUs, IsGraceAfterFailovers: update.IsGraceAfterFailovers,
 	}
 	r.graceEndsAt.Store(r.timeline.GraceStartedAtUs + r.timeline.GraceDurationUs)
@@ -235,7 +235,7 @@ func (e *Edge) DescribeKeepAlives() *pb.LeaseUpdate {
 
 // GetLeaseReplicaAge returns the time since a core made the last update of the replica.
 func (e *Edge) GetLeaseReplicaAge() time.Duration {
-	return e.options.Clock.Now().Sub(clock.Time(e.leases.sealedAt.Load()))
+	return e.options.Clock.Now().Sub(clock.Time(e.leases.finalizedAt.Load()))
 }
 
 // MergeKeepAlives records the keep-alives in another edge's result of DescribeLeases or DescribeKeepAlives, which may be nil.

@@ -199,7 +199,7 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 	l.takeover.applyRooms(batch, convertTime)
 	if batch.Leases != nil {
 		// An earlier store would release the writes that wait for the removals of this batch.
-		e.rostersSealedAt.Store(int64(convertTime(clock.Time(batch.Leases.AsOfUs))))
+		e.rostersFinalizedAt.Store(int64(convertTime(clock.Time(batch.Leases.AsOfUs))))
 		e.position.Store(batch.Position)
 	}
 	if batch.IsComplete {

@@ -188,7 +188,7 @@ func (r *room) sendReport(report pendingReport, abandoned []*outbox, now clock.T
 }
 
 func (e *Edge) allowPromptReport(now clock.Time) bool {
-	_, isReserved := reserveTurn(&e.promptReportAt, now, promptReportSpacing, promptReportBurst)
+	_, isReserved := reserveSlot(&e.promptReportAt, now, promptReportSpacing, promptReportBurst)
 	return isReserved
 }
 

@@ -44,7 +44,7 @@ type room struct {
 	hands      handQueue
 	// digestSum is the sum of the members' hashes.
 	digestSum uint64
-	// pendingSince is zero, or the last seal that the room has while it awaits a new core's first update.
+	// pendingSince is zero, or the last finalisation that the room has while it awaits a new core's first update.
 	pendingSince clock.Time
 	byID         map[event.MembershipID]*member
 	// byHandle names members as devices do. A handle is never reused.

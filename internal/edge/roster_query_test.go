@@ -8,7 +8,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// P3: until a new core has updated the room, its later seals say nothing about the members that have left.
+// P3: until a new core has updated the room, its later finalisations say nothing about the members that have left.
 func TestPageOfAPendingRoomHasTheDateOfItsLastUpdate(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
 		a, listener := c.servers["a"], c.addDevices("a", 1, false)[0]

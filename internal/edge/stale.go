@@ -10,22 +10,22 @@ import (
 )
 
 const (
-	// maxReplicaAge is the age of the core's last seal beyond which no member is added to a device's roster. P3: the
+	// maxReplicaAge is the age of the core's last finalisation beyond which no member is added to a device's roster. P3: the
 	// member may have left since, and the rest of limits.RosterFreshness is for the leave's and the write's transit.
 	maxReplicaAge = limits.RosterFreshness - time.Second
-	// staleRetryDelay is how often a write that waits for a newer seal is repeated.
+	// staleRetryDelay is how often a write that waits for a newer finalisation is repeated.
 	staleRetryDelay = 100 * time.Millisecond
 )
 
 // isReplicaStale reports whether a pause or a slow disk has made the rosters old.
 func (e *Edge) isReplicaStale(now clock.Time) bool {
-	sealedAt := clock.Time(e.rostersSealedAt.Load())
-	return sealedAt != 0 && now.Sub(sealedAt) > maxReplicaAge
+	finalizedAt := clock.Time(e.rostersFinalizedAt.Load())
+	return finalizedAt != 0 && now.Sub(finalizedAt) > maxReplicaAge
 }
 
 // getRosterTime returns the time up to which r has the core's removals. It needs r.mutex.
 func (r *room) getRosterTime(now clock.Time) clock.Time {
-	return min(cmp.Or(r.pendingSince, clock.Time(r.edge.rostersSealedAt.Load()), now), now)
+	return min(cmp.Or(r.pendingSince, clock.Time(r.edge.rostersFinalizedAt.Load()), now), now)
 }
 
 // hasStaleAddition reports whether the next write to s would add a member from a stale replica, or would make the device

@@ -50,12 +50,12 @@ func runPausedCall(t *testing.T, test func(*pausedCall)) {
 	})
 }
 
-func (c *pausedCall) newSealedBatch(updates ...*pb.RoomUpdate) *pb.CoreBatch {
+func (c *pausedCall) newFinalizedBatch(updates ...*pb.RoomUpdate) *pb.CoreBatch {
 	return &pb.CoreBatch{Rooms: updates, Leases: &pb.LeaseUpdate{AsOfUs: int64(c.clock.Now())}}
 }
 
 func (c *pausedCall) newAddition() *pb.CoreBatch {
-	return c.newSealedBatch(&pb.RoomUpdate{RoomId: testRoomID, Entries: []*pb.RoomEntry{c.leaver.entry}})
+	return c.newFinalizedBatch(&pb.RoomUpdate{RoomId: testRoomID, Entries: []*pb.RoomEntry{c.leaver.entry}})
 }
 
 func (c *pausedCall) newRemoval() *pb.RoomUpdate {
@@ -99,7 +99,7 @@ func TestWriteDuringTheFirstBatchAfterAPauseAddsNoDepartedMember(t *testing.T) {
 		const markedTime = 12345
 		otherRoom := &pb.RoomUpdate{RoomId: "!other:a", Origins: []*pb.RoomOrigin{{ServerName: "b", ConfirmedAtUs: markedTime}}}
 		var viewDuringBatch deviceView
-		c.viewer.server.link.ApplyBatch(c.newSealedBatch(otherRoom, c.newRemoval()), func(at clock.Time) clock.Time {
+		c.viewer.server.link.ApplyBatch(c.newFinalizedBatch(otherRoom, c.newRemoval()), func(at clock.Time) clock.Time {
 			if at == markedTime {
 				c.viewer.sendKeepAlive()
 				viewDuringBatch = c.viewer.getView()
@@ -119,10 +119,10 @@ func TestWriteDuringTheFirstBatchAfterAPauseAddsNoDepartedMember(t *testing.T) {
 func TestLateAdditionIsFollowedByNoFrameFromAStaleReplica(t *testing.T) {
 	for name, delayAddition := range map[string]func(*pausedCall){
 		"pause during the write": func(c *pausedCall) {
-			sealedAt := c.clock.Now()
+			finalizedAt := c.clock.Now()
 			c.writeAddition(func(frame gateway.Frame) {
-				if frame.CreatedAt < sealedAt || frame.CreatedAt > c.clock.Now() {
-					c.Errorf("CreatedAt = %d, expected %d to %d", frame.CreatedAt, sealedAt, c.clock.Now())
+				if frame.CreatedAt < finalizedAt || frame.CreatedAt > c.clock.Now() {
+					c.Errorf("CreatedAt = %d, expected %d to %d", frame.CreatedAt, finalizedAt, c.clock.Now())
 				}
 				c.timeSource.simulatePause()
 			})
@@ -139,7 +139,7 @@ func TestLateAdditionIsFollowedByNoFrameFromAStaleReplica(t *testing.T) {
 				if count := c.countKeepAliveAnswers(); count != 0 {
 					c.Errorf("the stale replica wrote %d frames, expected 0", count)
 				}
-				c.viewer.server.applyBatch(c.newSealedBatch(c.newRemoval()))
+				c.viewer.server.applyBatch(c.newFinalizedBatch(c.newRemoval()))
 				if c.listsLeaver(c.viewer.waitForView(time.Second)) {
 					c.Error("the viewer was not sent the removal")
 				}

@@ -28,9 +28,9 @@ import (
 // ban still erases its keys. Its removal from the summary then erases them.
 const summaryRetention = 20 * time.Second
 
-// One resume that reports a departure repairs its loss with the server's disk. So each goes to witnessCount to twice that of the summary's
+// One resume that reports a departure repairs its loss with the server's disk. So each goes to reporterCount to twice that of the summary's
 // outboxes, whatever their number. maxLoggedDepartureCount covers the leaves of an edge's devices between two keep-alives.
-const witnessCount, maxLoggedDepartureCount = 64, 16 * limits.MaxDepartureCount
+const reporterCount, maxLoggedDepartureCount = 64, 16 * limits.MaxDepartureCount
 
 // summaryView exists from the first outbox that follows it. The room's mutex guards it.
 type summaryView struct {
@@ -233,10 +233,10 @@ func (r *room) appendSummarySnapshot(frame *frameBuffer, own *outbox) {
 	frame.scratch, frame.kind = body, writeSnapshot
 }
 
-// selectDepartures returns the departures since the version of own of which it is a witness.
+// selectDepartures returns the departures since the version of own for which it is a reporter.
 func (v *summaryView) selectDepartures(own *outbox) (selected []departure) {
 	start, _ := slices.BinarySearchFunc(v.departures, own.version+1, func(logged departure, version uint64) int { return cmp.Compare(logged.version, version) })
-	mask := uint64(1)<<bits.Len(uint(own.room.summaryOutboxCount/(2*witnessCount))) - 1
+	mask := uint64(1)<<bits.Len(uint(own.room.summaryOutboxCount/(2*reporterCount))) - 1
 	for _, departed := range v.departures[start:] {
 		if (departed.prefix^own.member.prefix)&mask == 0 {
 			selected = append(selected, departed)

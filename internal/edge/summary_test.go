@@ -48,7 +48,7 @@ func (v deviceView) listDeltas() (deltas []*pb.RosterDelta) {
 
 func TestListenerCausesNoWriteToASummary(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
-		listeners := c.addSummaryListeners(12 * witnessCount)
+		listeners := c.addSummaryListeners(12 * reporterCount)
 		c.addDevice("b")
 		reader, leaver := listeners[0], listeners[1]
 		c.addDevice("b")
@@ -75,8 +75,8 @@ func TestListenerCausesNoWriteToASummary(t *testing.T) {
 				reportCount++
 			}
 		}
-		if reportCount < witnessCount || reportCount > 2*witnessCount {
-			c.Errorf("%d of %d listeners were told of the departure, expected %d to %d", reportCount, len(listeners), witnessCount, 2*witnessCount)
+		if reportCount < reporterCount || reportCount > 2*reporterCount {
+			c.Errorf("%d of %d listeners were told of the departure, expected %d to %d", reportCount, len(listeners), reporterCount, 2*reporterCount)
 		}
 	})
 }

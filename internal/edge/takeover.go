@@ -67,15 +67,15 @@ func (t *takeover) markAllPending() {
 	}
 }
 
-// markUnchanged follows the seal of a batch with an early answer in a room. The core has had no removal in that room since the
-// edge's replica, so the seal holds for it as for an adopted room, and the device may get a snapshot (P3).
+// markUnchanged follows the finalisation of a batch with an early answer in a room. The core has had no removal in that room since the
+// edge's replica, so the finalisation holds for it as for an adopted room, and the device may get a snapshot (P3).
 func (t *takeover) markUnchanged(roomID string) {
 	r := t.link.edge.findRoom(roomID)
 	_, isPending := t.pendingRooms[r]
 	if _, isStale := t.staleRooms[r]; isPending && !isStale {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.pendingSince = clock.Time(r.edge.rostersSealedAt.Load())
+		r.pendingSince = clock.Time(r.edge.rostersFinalizedAt.Load())
 	}
 }
 
@@ -100,7 +100,7 @@ func (t *takeover) logGap(batch *pb.CoreBatch) {
 func (r *room) stopFollowing(includesOwn bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.pendingSince = cmp.Or(r.pendingSince, clock.Time(r.edge.rostersSealedAt.Load()))
+	r.pendingSince = cmp.Or(r.pendingSince, clock.Time(r.edge.rostersFinalizedAt.Load()))
 	for _, o := range r.origins {
 		if includesOwn || o.server != r.edge.self {
 			o.stopFollowing()

@@ -35,7 +35,7 @@ type KeyHandler interface {
 type KeyOptions struct {
 	// AddLink is called for each new link, on which send queues a message for LaneKeys, and sendSealed for LaneSealed.
 	AddLink func(peerName string, isDialed bool, send, sendSealed func(message []byte) bool) KeyHandler
-	// IsAccepting reports whether this node should end the key links of peers. While it is false, they turn to another node.
+	// IsAccepting reports whether this node should end the key links of peers. While it is false, they fail over to another node.
 	IsAccepting func() bool
 	// CountNodes returns the number of this server's nodes, whose links to one peer share the window of a single link.
 	CountNodes func() int
@@ -153,7 +153,7 @@ func (k *KeyNetwork) DivertSocket(ctx context.Context, socket net.Conn) (other n
 }
 
 func (k *KeyNetwork) acceptLink(ctx context.Context, socket net.Conn, guard *socketGuard) error {
-	// Before TLS, the dialer turns to another node two round trips sooner.
+	// Before TLS, the dialer fails over to another node two round trips sooner.
 	if !k.options.IsAccepting() {
 		return errNoKeyLinks
 	}

@@ -45,7 +45,7 @@ func (s semaphore) acquireUntilDone(ctx context.Context) error {
 	}
 }
 
-// waitForIdleThread returns when the goroutines that were runnable before the caller's turn have run, and the
+// waitForIdleThread returns when the goroutines that were runnable before the caller got its slot have run, and the
 // key exchanges that were waiting have begun.
 func (s semaphore) waitForIdleThread(ctx context.Context, keyExchanges semaphore) error {
 	if err := s.acquireUntilDone(ctx); err != nil {
@@ -58,7 +58,7 @@ func (s semaphore) waitForIdleThread(ctx context.Context, keyExchanges semaphore
 	return nil
 }
 
-// WaitForFrames returns when the frames that wait for the CPU have had their turn.
+// WaitForFrames returns when the frames that wait for the CPU have been scheduled.
 func (g *Gateway) WaitForFrames() {
 	g.poller.WaitForBacklog()
 	g.cpu.frames.acquire()

@@ -46,7 +46,7 @@ func (l handshakeLimiter) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Confi
 	return nil, err
 }
 
-// holdThread takes a turn of keyExchanges until the server's answer, before which it never waits for the client.
+// holdThread takes a slot of keyExchanges until the server's answer, before which it never waits for the client.
 func (l handshakeLimiter) holdThread(ctx context.Context, socket net.Conn) error {
 	raw, isTCP := socket.(*tcp.Conn)
 	if !isTCP {

@@ -36,7 +36,7 @@ type heartbeatWheel struct {
 	connectionCount int
 }
 
-// enableHeartbeats reports false on a server of one node, whose devices have no other to turn to.
+// enableHeartbeats reports false on a server of one node, whose devices have no other to fail over to.
 func (r *reader) enableHeartbeats() bool {
 	c := r.connection
 	if c.gateway.options.Nodes == nil {

@@ -18,9 +18,9 @@ const (
 
 	// maxSmallFrameSize holds the keys for a few joiners. Routing them takes about as long as a keep-alive.
 	maxSmallFrameSize = 2 << 10
-	// maxTurnFrameCount lets one turn read what a device has sent during a pause of the server. P6: its lease
+	// maxInlineFrameCount lets a poller's worker read what a device has sent during a pause of the server. P6: its lease
 	// depends on the last of those keep-alives.
-	maxTurnFrameCount = 64
+	maxInlineFrameCount = 64
 
 	maxHeaderSize       = 2 * auth.MaxTokenSize
 	maxHelloFrameSize   = 2 * auth.MaxTokenSize

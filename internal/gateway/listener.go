@@ -157,7 +157,7 @@ func (l *admissionListener) sendRedialSignal(socket net.Conn) {
 	}
 }
 
-// waitForBudget gives the turn of a dial that its device has given up to the next one.
+// waitForBudget gives the slot of a dial that its device has given up to the next one.
 func (l *admissionListener) waitForBudget(ctx context.Context, socket net.Conn, class budget.Class, cpu semaphore) error {
 	err := l.options.Budget.Wait(ctx, class, handshakePacketCount)
 	if err == nil {

@@ -15,7 +15,7 @@ import (
 const maxLocalConnectionCount = 64
 
 // serveLocalCommands answers the commands of this machine with handler until ctx ends. They need the same tokens as on
-// the device listener, but no certificate, no slot among its connections and no turn among its handshakes.
+// the device listener, but no certificate, and no slot among its connections or handshakes.
 func (g *Gateway) serveLocalCommands(ctx context.Context, handler http.Handler) {
 	listener, err := localsocket.Listen(g.options.Config.GetLocalSocketName())
 	if err != nil {

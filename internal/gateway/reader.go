@@ -64,10 +64,10 @@ type reader struct {
 }
 
 // serve processes input until there is none or the connection has closed. It delays the other connections of a
-// poller's worker only by a turn of small frames without a request, and detaches for anything else.
+// poller's worker only by maxInlineFrameCount small frames without a request, and detaches for anything else.
 func (r *reader) serve(ctx context.Context) {
 	for count := 0; !r.registration.Park(r.webSocket.peekInput); count++ {
-		if count == maxTurnFrameCount {
+		if count == maxInlineFrameCount {
 			r.registration.Detach()
 		}
 		if err := r.handleInput(ctx); err != nil {

@@ -41,7 +41,7 @@ func TestBlockedReadersLeaveThePollerToOtherDevices(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := startTCPHarness(t, 1000, nil, func(options *Options) { options.Backend = heldJoinBackend{options.Backend} })
 			var devices []*device
-			// Connections take turns at the workers, of which there are fewer than threads.
+			// Connections are assigned round-robin to the workers, of which there are fewer than threads.
 			for index := range runtime.GOMAXPROCS(0) + 1 {
 				d := h.dial(binarySubprotocol)
 				d.send(newHello(h.issueToken(fmt.Sprint("user", index), time.Hour), "phone"))

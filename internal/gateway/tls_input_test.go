@@ -25,7 +25,7 @@ func (c *stutteringConn) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer[:1+c.random.IntN(len(buffer))])
 }
 
-// Two connections take turns, so each gets the buffer that the other has released.
+// Two connections alternate, so each gets the buffer that the other has released.
 func TestTLSInputIsReleasedBetweenFrames(t *testing.T) {
 	settings, random := newTLSSettings(t.TempDir()), rand.New(rand.NewPCG(1, 0))
 	roots := writeCertificate(t, settings, "a.example")

@@ -32,8 +32,8 @@ type writer struct {
 	// backlog and then pong wait for the draining goroutine.
 	backlog, pong []byte
 	isDraining    bool
-	// isSealed refuses further output: the close frame is queued, or the socket has failed.
-	isSealed bool
+	// isOutputClosed refuses further output: the close frame is queued, or the socket has failed.
+	isOutputClosed bool
 	// lastCreatedAt is the stamp of the last frame. P3: a later stamp on the closing error would make the device apply
 	// the late frames that it has buffered, although the leaves since then will never follow.
 	lastCreatedAt clock.Time
@@ -84,7 +84,7 @@ func (c *connection) sendLast(encoded []byte, status ws.StatusCode) {
 			err = c.encodeFrame(output, Frame{Messages: encoded, CreatedAt: c.lastCreatedAt})
 		}
 		writeMessage(output, ws.OpClose, ws.NewCloseFrameBody(status, ""))
-		c.isSealed, c.pong = true, nil
+		c.isOutputClosed, c.pong = true, nil
 		return err
 	})
 }
@@ -95,7 +95,7 @@ func (c *connection) writeOutput(encode func(*bytes.Buffer) error) {
 	defer outputBuffers.Put(output)
 	output.Reset()
 	c.outputMutex.Lock()
-	if c.isSealed {
+	if c.isOutputClosed {
 		c.outputMutex.Unlock()
 		return
 	}
@@ -116,7 +116,7 @@ func (c *connection) startWrite(data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
-	if c.raw != nil && !c.isDraining && !c.isSealed && len(data) <= maxChunkSize {
+	if c.raw != nil && !c.isDraining && !c.isOutputClosed && len(data) <= maxChunkSize {
 		if err := c.writeSocket(data); err != nil {
 			return err
 		}
@@ -166,7 +166,7 @@ func (c *connection) takeChunk() (chunk []byte, isLast bool, handleWritable func
 	}
 	size := min(len(c.backlog), maxChunkSize)
 	chunk, c.backlog, c.isDraining = c.backlog[:size], c.backlog[size:], size > 0
-	return chunk, c.isSealed, c.handleWritable
+	return chunk, c.isOutputClosed, c.handleWritable
 }
 
 func (c *connection) flushSocket() error {
@@ -196,7 +196,7 @@ func (c *connection) abort(reason closeReason) {
 func (c *connection) discardOutput() {
 	c.outputMutex.Lock()
 	defer c.outputMutex.Unlock()
-	c.backlog, c.pong, c.isSealed = nil, nil, true
+	c.backlog, c.pong, c.isOutputClosed = nil, nil, true
 }
 
 func (c *connection) encodeFrame(output *bytes.Buffer, frame Frame) error {

@@ -30,7 +30,7 @@ func newConcurrentJoins(joinCount int) *controlHistory {
 	return h
 }
 
-// BenchmarkAttachJoins adds 2,000 joins as a resident gets them, and as an entrant does. Each has its own iteration.
+// BenchmarkAttachJoins adds 2,000 joins as a participant gets them, and as an entrant does. Each has its own iteration.
 func BenchmarkAttachJoins(b *testing.B) {
 	h := newConcurrentJoins(2000)
 	byOrigin := slices.SortedStableFunc(slices.Values(h.events), func(first, second *event.Event) int { return cmp.Compare(first.Stream.Origin, second.Stream.Origin) })
@@ -68,8 +68,8 @@ func BenchmarkLoad(b *testing.B) {
 	}
 }
 
-// BenchmarkTurnDuringAResolution reports how long a read of a graph waits for its job.
-func BenchmarkTurnDuringAResolution(b *testing.B) {
+// BenchmarkIterationDuringAResolution reports how long a read of a graph waits for its job.
+func BenchmarkIterationDuringAResolution(b *testing.B) {
 	o, h := newTestOwner(b, func(tuning *Tuning, _ paged.File) { tuning.MaxInlineTime = 0 }), newMergeHistory(20_000)
 	h.storeEvents(o.store)
 	g := o.openGraph(h.roomID)

@@ -114,7 +114,7 @@ func TestUnreadablePageFailsALoad(t *testing.T) {
 	}
 }
 
-func TestUnreadablePageOfAResolutionFailsTheNextTurn(t *testing.T) {
+func TestUnreadablePageOfAResolutionFailsTheNextIteration(t *testing.T) {
 	o := newTestOwner(t, func(tuning *Tuning, file paged.File) {
 		tuning.MaxInlineTime, tuning.Pages = 0, paged.NewCache(unreadablePageFile{file}, 1, maxPageCount)
 	})
@@ -135,7 +135,7 @@ func TestUnreadablePageOfAResolutionFailsTheNextTurn(t *testing.T) {
 	}
 	o.addEvents(g, h.events[len(h.events)-1])
 	if !errors.Is(o.err, syscall.EIO) {
-		t.Errorf("the turn after the job failed with %v, expected EIO", o.err)
+		t.Errorf("the iteration after the job failed with %v, expected EIO", o.err)
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	reviewSkipCount = 256
 )
 
-// proofReview replays the proofs of a set in bounded steps. Its two scans take turns, so that checking the
+// proofReview replays the proofs of a set in bounded steps. Its two scans alternate, so that checking the
 // applied exclusions again delays no new one. A scan is never restarted, or a peer could keep it from ending.
 type proofReview struct {
 	unapplied, applied proofScan
@@ -41,7 +41,7 @@ func (s *proofSet) scheduleReview() {
 	s.table.isReviewDue = true
 }
 
-// runReviews is the work of a job. The sets take turns, so that no server's proofs delay another's.
+// runReviews is the work of a job. The sets are served round-robin, so that no server's proofs delay another's.
 func (t *exclusionTable) runReviews(yield func()) {
 	for stepCount := 0; t.isReviewDue && stepCount < maxReviewStepCount && t.graph.isUsable(); stepCount++ {
 		t.isReviewDue = false

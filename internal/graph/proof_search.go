@@ -25,7 +25,7 @@ type proofSearch struct {
 	passCount int
 }
 
-// SearchProofs asks one server for each origin. The servers take turns, so that none can withhold a proof.
+// SearchProofs asks one server for each origin. The servers are asked round-robin, so that none can withhold a proof.
 func (g *Graph) SearchProofs() {
 	g.acquire()
 	options := &g.pool.options

@@ -2,7 +2,7 @@ package graph
 
 import "github.com/rollcall/rollcall/internal/platform/paged"
 
-// Origins take turns at attaching their ready events. An event is in the queue of its own origin and of each
+// Origins attach their ready events round-robin. An event is in the queue of its own origin and of each
 // origin that waits for it, so an origin's progress depends only on its own events and their ancestors.
 
 // maxQuantumCost ends a quantum. An attempt costs the units of its event, and one for each stepsPerUnit steps of the graph.

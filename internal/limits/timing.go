@@ -50,7 +50,7 @@ const (
 	// writer, which is below the round trip of 1 s of a connected pair.
 	MaxDatingError = time.Second
 
-	// MinRetentionPeriod is the shortest time after its leave at which a stay can expire.
+	// MinRetentionPeriod is the shortest time after its leave at which a membership record can expire.
 	MinRetentionPeriod = 24 * time.Hour
 
 	// KeyValidity is how long after a recipient's last confirmation a key may encrypt.

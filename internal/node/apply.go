@@ -114,7 +114,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 	if l := n.getLeadership(); l != nil {
 		l.releaseEntries(entries)
 	} else if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.GetTerm() == n.group.Applied.Term && !n.isStopping {
-		if !n.hasResigned() && !n.resignForProblem() && !n.lacksUpgradedMajority() {
+		if !n.isSteppingDown() && !n.transferLeadershipOnProblem() && !n.lacksUpgradedMajority() {
 			n.startLeadership()
 		}
 	}

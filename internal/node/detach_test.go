@@ -29,22 +29,22 @@ func (g *testGroup) requireDetach(m *machine, isRefused bool) {
 func TestDetachRefusesUnlessEveryQuorumIncludesTheNode(t *testing.T) {
 	// The indexes are of the leader, which is 0, and its followers. The steps run in the order of the fields.
 	for name, test := range map[string]struct {
-		nodeCount                                       int
-		removed, killed, stoppedInTurn, stoppedTogether []int
-		detached                                        int
-		isRefused                                       bool
+		nodeCount                                        int
+		removed, killed, stoppedInOrder, stoppedTogether []int
+		detached                                         int
+		isRefused                                        bool
 	}{
-		"leader stops first":               {nodeCount: 3, stoppedInTurn: []int{0}, isRefused: true},
+		"leader stops first":               {nodeCount: 3, stoppedInOrder: []int{0}, isRefused: true},
 		"leader is killed":                 {nodeCount: 3, killed: []int{0}, isRefused: true},
-		"follower stops first":             {nodeCount: 3, stoppedInTurn: []int{1}, detached: 1, isRefused: true},
+		"follower stops first":             {nodeCount: 3, stoppedInOrder: []int{1}, detached: 1, isRefused: true},
 		"follower is killed":               {nodeCount: 3, killed: []int{1}, detached: 1, isRefused: true},
-		"followers may be partitioned":     {nodeCount: 3, killed: []int{1, 2}, stoppedInTurn: []int{0}, isRefused: true},
-		"three of five nodes remain":       {nodeCount: 5, stoppedInTurn: []int{1, 0}, isRefused: true},
-		"leader stops last":                {nodeCount: 3, stoppedInTurn: []int{1, 2, 0}, isRefused: true},
-		"leader stops second":              {nodeCount: 3, stoppedInTurn: []int{1, 0, 2}, isRefused: true},
-		"leader stops last after one kill": {nodeCount: 3, killed: []int{1}, stoppedInTurn: []int{2, 0}, isRefused: true},
+		"followers may be partitioned":     {nodeCount: 3, killed: []int{1, 2}, stoppedInOrder: []int{0}, isRefused: true},
+		"three of five nodes remain":       {nodeCount: 5, stoppedInOrder: []int{1, 0}, isRefused: true},
+		"leader stops last":                {nodeCount: 3, stoppedInOrder: []int{1, 2, 0}, isRefused: true},
+		"leader stops second":              {nodeCount: 3, stoppedInOrder: []int{1, 0, 2}, isRefused: true},
+		"leader stops last after one kill": {nodeCount: 3, killed: []int{1}, stoppedInOrder: []int{2, 0}, isRefused: true},
 		"all stop together":                {nodeCount: 3, stoppedTogether: []int{0, 1, 2}, isRefused: true},
-		"others lack a quorum":             {nodeCount: 2, stoppedInTurn: []int{0}},
+		"others lack a quorum":             {nodeCount: 2, stoppedInOrder: []int{0}},
 		"one of two nodes is killed":       {nodeCount: 2, killed: []int{1}, detached: 1},
 		"leader after a removal":           {nodeCount: 3, removed: []int{1}},
 		"follower after a removal":         {nodeCount: 3, removed: []int{1}, detached: 2},
@@ -75,12 +75,12 @@ func TestDetachRefusesUnlessEveryQuorumIncludesTheNode(t *testing.T) {
 				for _, index := range test.killed {
 					machines[index].cutPower()
 				}
-				for _, index := range test.stoppedInTurn {
+				for _, index := range test.stoppedInOrder {
 					stopMachines(index)
 				}
 				stopMachines(test.stoppedTogether...)
 				for index, m := range machines {
-					if !slices.Contains(slices.Concat(test.removed, test.killed, test.stoppedInTurn, test.stoppedTogether), index) {
+					if !slices.Contains(slices.Concat(test.removed, test.killed, test.stoppedInOrder, test.stoppedTogether), index) {
 						m.cutPower()
 					}
 				}

@@ -8,7 +8,7 @@
 // every node that reports to it (join.go, members.go). upgrade.go has the rules beside an earlier release. docs/operator-guide.md has the operator's view.
 //
 // One goroutine, Run, owns all state. Other goroutines pass it functions, and act for it while it waits for the disk
-// (watchdog.go). A leader that cannot do its work hands over to another node (resign.go).
+// (watchdog.go). A leader that cannot do its work hands over to another node (step_down.go).
 package node
 
 import (
@@ -258,12 +258,12 @@ func (n *Node) tick() error {
 		if err := n.advanceGuard(); err != nil {
 			return err
 		}
-		if err := n.completeResignation(); err != nil {
+		if err := n.completeStepDown(); err != nil {
 			return err
 		}
 		n.checkLeader()
 		switch isLeading := n.getLeadership() != nil; {
-		case n.extendDiskWaits() || n.hasResigned() || n.isElectionDeferred():
+		case n.extendDiskWaits() || n.isSteppingDown() || n.isElectionDeferred():
 		case n.mayCampaign() || isLeading:
 			n.raft.Tick()
 			if n.isFirstCandidate() {
@@ -273,7 +273,7 @@ func (n *Node) tick() error {
 			_ = n.raft.ForgetLeader() // Without ticks, a dead leader's lease would block this node's vote. It cannot fail.
 		}
 	}
-	if l := n.getLeadership(); l != nil && !n.resignForProblem() {
+	if l := n.getLeadership(); l != nil && !n.transferLeadershipOnProblem() {
 		n.reconcileMembers()
 		// A write that nobody syncs must not stay in memory.
 		if _, err := l.proposeWrites(); err != nil {

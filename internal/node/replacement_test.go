@@ -27,15 +27,15 @@ func TestLeaderWithAProblemHandsOver(t *testing.T) {
 	})
 }
 
-// The resigned node is needed for a majority, so it must stop being Raft's leader.
+// The node that steps down is needed for a majority, so it must stop being Raft's leader.
 func TestLeaderVotesAgainAfterAFailedHandOver(t *testing.T) {
 	runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
 		followers[0].node.SetProblem("no key")
 		time.Sleep(time.Second)
 		followers[1].cutPower()
-		resigned := leader.getLeadership()
+		ended := leader.getLeadership()
 		leader.node.SetProblem("no key")
-		g.waitUntil(200*time.Millisecond, "resignation", resigned.HasEnded)
+		g.waitUntil(200*time.Millisecond, "step-down", ended.HasEnded)
 		g.waitForLeader(4*time.Second, leader, followers[0]).commitRows("row")
 		g.requireRows([]string{"row"}, leader, followers[0])
 	})

@@ -22,7 +22,7 @@ const (
 	pageSize = 256 << 10
 	// maxPlanSize bounds the membership records in memory. A room with more is scanned again.
 	maxPlanSize = 200_000
-	// batchSize bounds the membership records that the core deletes in one turn of its event loop.
+	// batchSize bounds the membership records that the core deletes in one iteration of its event loop.
 	batchSize = 256
 )
 

@@ -30,27 +30,27 @@ func TestAuthRules(t *testing.T) {
 		events        events
 		expectedError string
 	}{
-		{"join a public room", events{join(outsider)}, ""},
-		{"join for another user", events{setMembership(creator, outsider, membershipJoin)}, "on behalf of"},
-		{"join while banned", events{ban(moderator, outsider), join(outsider)}, "is banned"},
-		{"join after an unban", events{ban(moderator, outsider), kick(moderator, outsider), join(outsider)}, ""},
-		{"join without an invite", events{setJoinRule(creator, inviteOnly), join(outsider)}, "invite-only"},
-		{"join with an invite", events{setJoinRule(creator, inviteOnly), invite(member, outsider), join(outsider)}, ""},
+		{"join a public room", events{join(nonMember)}, ""},
+		{"join for another user", events{setMembership(creator, nonMember, membershipJoin)}, "on behalf of"},
+		{"join while banned", events{ban(moderator, nonMember), join(nonMember)}, "is banned"},
+		{"join after an unban", events{ban(moderator, nonMember), kick(moderator, nonMember), join(nonMember)}, ""},
+		{"join without an invite", events{setJoinRule(creator, inviteOnly), join(nonMember)}, "invite-only"},
+		{"join with an invite", events{setJoinRule(creator, inviteOnly), invite(member, nonMember), join(nonMember)}, ""},
 		{"join while joined", events{setJoinRule(creator, inviteOnly), join(member)}, ""},
 		{"creator rejoins without an invite", events{setJoinRule(creator, inviteOnly), leave(creator), join(creator)}, "invite-only"},
 
-		{"invite from outside", events{invite(outsider, "@e:e")}, "not joined"},
+		{"invite from outside", events{invite(nonMember, "@e:e")}, "not joined"},
 		{"invite a joined user", events{invite(creator, member)}, "already joined"},
 		{"invite a banned user", events{ban(creator, member), invite(creator, member)}, "is banned"},
-		{"invite below the level", events{configure(&pb.PowerLevels{Invite: new(int64(1))}), invite(member, outsider)}, "needs 1 to invite"},
+		{"invite below the level", events{configure(&pb.PowerLevels{Invite: new(int64(1))}), invite(member, nonMember)}, "needs 1 to invite"},
 
 		{"leave", events{leave(member)}, ""},
-		{"decline an invite", events{invite(member, outsider), leave(outsider)}, ""},
+		{"decline an invite", events{invite(member, nonMember), leave(nonMember)}, ""},
 		{"leave twice", events{leave(member), leave(member)}, "cannot leave"},
 		{"leave while banned", events{ban(creator, member), leave(member)}, "cannot leave"},
 
 		{"kick", events{kick(moderator, member)}, ""},
-		{"kick below the level", events{kick(member, outsider)}, "needs 50 to kick"},
+		{"kick below the level", events{kick(member, nonMember)}, "needs 50 to kick"},
 		{"kick an equal", events{promoteMember(), kick(moderator, member)}, "not above"},
 		{"kick after leaving", events{leave(moderator), kick(moderator, member)}, "not joined"},
 		{"ban below the level", events{configure(&pb.PowerLevels{Ban: new(int64(51))}), ban(moderator, member)}, "needs 51 to ban"},

@@ -40,7 +40,7 @@ func TestLevelChangeIndexAgreesWithALinearSearch(t *testing.T) {
 
 // BenchmarkListAuthEvents follows one control quota of demotions, of another user or of the ban's target.
 func BenchmarkListAuthEvents(b *testing.B) {
-	for _, userID := range []string{outsider, member} {
+	for _, userID := range []string{nonMember, member} {
 		b.Run(userID, func(b *testing.B) {
 			f := newFixture(b)
 			for index := range int64(131_072) {
@@ -61,7 +61,7 @@ func BenchmarkListAuthEvents(b *testing.B) {
 func TestFurtherAuthEventRevokesNoPermission(t *testing.T) {
 	f := newFixture(t)
 	random := rand.New(rand.NewPCG(1, 0))
-	drawUser := func() string { return [...]string{moderator, member, outsider}[random.IntN(3)] }
+	drawUser := func() string { return [...]string{moderator, member, nonMember}[random.IntN(3)] }
 	drawLevel := func() int64 { return 25 * random.Int64N(5) }
 	drawBody := func() *pb.Event {
 		body := &pb.Event{Sender: drawUser(), Intent: pb.Intent(random.IntN(len(pb.Intent_name))), IntentUserId: []byte(drawUser())}

@@ -189,7 +189,7 @@ func (g *Graph) isKeptExclusion(index nodeIndex) bool {
 }
 
 // isBypassedWithdrawal reports whether the event at index withdraws an invite, and no join of its target descends
-// from it. A target who is joined then needed no new join, so the withdrawal ended no stay in the room.
+// from it. A target who is joined then needed no new join, so the withdrawal ended no room membership.
 func (g *Graph) isBypassedWithdrawal(index nodeIndex) bool {
 	exit := *g.nodes.At(index)
 	if exit.getMembership() != membershipLeave || g.nodes.At(exit.auth[authTarget]).getMembership() != membershipInvite {

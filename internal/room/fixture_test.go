@@ -14,7 +14,7 @@ const (
 	creator   = "@creator:a"
 	moderator = "@moderator:b"
 	member    = "@member:c"
-	outsider  = "@outsider:d"
+	nonMember = "@nonmember:d"
 
 	public     = pb.JoinRule_JOIN_RULE_PUBLIC
 	inviteOnly = pb.JoinRule_JOIN_RULE_INVITE

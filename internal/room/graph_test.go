@@ -16,7 +16,7 @@ import (
 func TestAddRefusesUnattachableEvents(t *testing.T) {
 	f := newFixture(t)
 	unknown := event.ID{1}
-	orphan := f.buildEvent(join(outsider), unknown, f.GetHeads()[0], unknown)
+	orphan := f.buildEvent(join(nonMember), unknown, f.GetHeads()[0], unknown)
 	if missing, isMissing := f.FindMissingParent(orphan); !isMissing || missing != unknown {
 		t.Errorf("the missing parent is %v, expected %v", missing, unknown)
 	}
@@ -75,22 +75,22 @@ func TestBackdatedJoinLosesToBan(t *testing.T) {
 	for _, createdAtMs := range []int64{math.MinInt64, 0, math.MaxInt64} {
 		f := newFixture(t)
 		base := f.GetHeads()
-		f.send(ban(moderator, outsider))
-		f.sendAt(setTimestamp(join(outsider), createdAtMs), base...)
-		f.expectMembership(outsider, membershipBan)
+		f.send(ban(moderator, nonMember))
+		f.sendAt(setTimestamp(join(nonMember), createdAtMs), base...)
+		f.expectMembership(nonMember, membershipBan)
 		f.send(setName(creator, "merged"))
-		f.expectMembership(outsider, membershipBan)
+		f.expectMembership(nonMember, membershipBan)
 	}
 }
 
 func TestPreparedEventSupersedesSkewedPredecessor(t *testing.T) {
 	for _, inviteTimestamp := range []int64{3_600_000, math.MaxInt64} {
 		f := newFixture(t)
-		f.send(setTimestamp(invite(member, outsider), inviteTimestamp))
-		joined := f.send(setTimestamp(join(outsider), 1000))
-		f.send(setTimestamp(leave(outsider), 999))
+		f.send(setTimestamp(invite(member, nonMember), inviteTimestamp))
+		joined := f.send(setTimestamp(join(nonMember), 1000))
+		f.send(setTimestamp(leave(nonMember), 999))
 		f.sendAt(setName(moderator, "fork"), joined)
-		f.expectMembership(outsider, membershipLeave)
+		f.expectMembership(nonMember, membershipLeave)
 	}
 }
 
@@ -99,14 +99,14 @@ func TestRejectedChainIsNoHeadAndAcceptsChildren(t *testing.T) {
 	base := f.GetHeads()
 	parent := base[0]
 	for range 10_000 {
-		rejected := f.buildEvent(setName(outsider, "x"), parent)
+		rejected := f.buildEvent(setName(nonMember, "x"), parent)
 		expectError(t, f.addEvent(rejected).Rejection, "not joined")
 		parent = rejected.ID
 	}
 	if !slices.Equal(f.GetHeads(), base) {
 		t.Fatalf("heads are %v, expected %v", f.GetHeads(), base)
 	}
-	if child := f.sendAt(join(outsider), parent); !slices.Equal(f.GetHeads(), []event.ID{child}) {
+	if child := f.sendAt(join(nonMember), parent); !slices.Equal(f.GetHeads(), []event.ID{child}) {
 		t.Fatalf("heads are %v, expected %v", f.GetHeads(), child)
 	}
 	for index := range f.nodes.Len() - 1 {
@@ -141,7 +141,7 @@ func TestHonestEventIsValidAtAnyHeadCount(t *testing.T) {
 		for i := range headCount - 1 {
 			f.sendAt(join(fmt.Sprintf("@flood%d:d%d", i, i/MaxOriginHeadCount)), base)
 		}
-		f.sendAt(join(outsider), banned) // The honest events are now below a head of another server.
+		f.sendAt(join(nonMember), banned) // The honest events are now below a head of another server.
 		if len(f.heads) != headCount || len(f.GetHeads()) != limits.MaxControlParentCount || len(must(listMembers(f.Graph))) != headCount+3 {
 			t.Fatalf("%d heads gave %d parents and %d members", len(f.heads), len(f.GetHeads()), len(must(listMembers(f.Graph))))
 		}
@@ -158,9 +158,9 @@ func TestOldForkReplaysJoinsUnderLaterJoinRule(t *testing.T) {
 	base := f.GetHeads()
 	f.send(join("@early:e"))
 	f.send(setTimestamp(setJoinRule(creator, inviteOnly), 1))
-	f.sendAt(join(outsider), base...)
+	f.sendAt(join(nonMember), base...)
 	f.expectMembership(member, membershipJoin)
-	f.expectMembership(outsider, membershipNone)
+	f.expectMembership(nonMember, membershipNone)
 	f.expectMembership("@early:e", membershipNone)
 }
 
@@ -209,7 +209,7 @@ func TestRepeatedPrepareRepeatsNoResolution(t *testing.T) {
 	var costs []int64
 	for range 2 {
 		previousCost := f.totalCost
-		must(0, f.Prepare(join(outsider)))
+		must(0, f.Prepare(join(nonMember)))
 		costs = append(costs, f.totalCost-previousCost)
 	}
 	if costs[0] == 0 || costs[1] != 0 {

@@ -72,7 +72,7 @@ func TestStateResolutionIgnoresIntents(t *testing.T) {
 		body.Sender = sender
 		return setTimestamp(body, createdAtMs)
 	}
-	base, backdated := f.GetHeads(), changeLevel(moderator, outsider, 1, 1)
+	base, backdated := f.GetHeads(), changeLevel(moderator, nonMember, 1, 1)
 	f.send(changeLevel(moderator, member, 1, 10))
 	f.send(changeLevel(creator, moderator, 0, 20))
 	f.sendAt(backdated, base...)

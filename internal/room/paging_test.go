@@ -107,7 +107,7 @@ func TestJoinReadsFewPagesOfAnEvictedGraph(t *testing.T) {
 	for range 20 {
 		cache.Sweep(2048)
 	}
-	if f.send(join(outsider)); file.readCount == 0 || file.readCount > 40 {
+	if f.send(join(nonMember)); file.readCount == 0 || file.readCount > 40 {
 		t.Errorf("a join read %d of %d pages, expected 1 to 40", file.readCount, len(file.pages))
 	}
 	t.Logf("a join read %d of %d pages", file.readCount, len(file.pages))

@@ -32,7 +32,7 @@ func newGenerator(t failer, seed uint64, window, maxParentCount int) *generator 
 	return &generator{
 		fixture:        newFixture(t),
 		random:         rand.New(rand.NewPCG(seed, 0)),
-		users:          []string{creator, moderator, member, outsider, "@e:a", "@f:b"},
+		users:          []string{creator, moderator, member, nonMember, "@e:a", "@f:b"},
 		window:         window,
 		maxParentCount: maxParentCount,
 	}

@@ -13,8 +13,8 @@ func TestExitFilterEndsAtTheExitOfAServer(t *testing.T) {
 	exit := f.send(ban(creator, member))
 	after := f.send(setName(creator, "after"))
 	f.send(ban(creator, "@other:c"))
-	f.send(invite(creator, outsider))
-	declined := f.send(leave(outsider))
+	f.send(invite(creator, nonMember))
+	declined := f.send(leave(nonMember))
 	// The banned server extends a fork from before the ban, to a greater depth than any other event.
 	backdated := before
 	for range 5 {

@@ -48,7 +48,7 @@ func TestRetirementKeepsItsAncestorsAndRevokesOtherEvents(t *testing.T) {
 	f.expectMembership(member, membershipBan)
 
 	expectError(t, f.addEvent(f.buildEvent(unbanMember(), retirement)).Rejection, "has retired its signing key 00000000")
-	if f.PermitsExclusion(ban(moderator, outsider), Authority{}) || f.PermitsEvent(invite(moderator, outsider), Authority{}) {
+	if f.PermitsExclusion(ban(moderator, nonMember), Authority{}) || f.PermitsEvent(invite(moderator, nonMember), Authority{}) {
 		t.Error("an unattached event under the retired key is permitted")
 	}
 	f.send(setSigningKey(unbanMember(), 1))
@@ -57,7 +57,7 @@ func TestRetirementKeepsItsAncestorsAndRevokesOtherEvents(t *testing.T) {
 
 func TestRetirementIsAuthorized(t *testing.T) {
 	f, _ := newRetirementFixture(t)
-	expectError(t, f.Authorize(retireKeys(outsider, 1)), "has no membership")
+	expectError(t, f.Authorize(retireKeys(nonMember, 1)), "has no membership")
 	retirements := Retirements{f.Graph}
 	f.send(setSigningKey(retirements.BuildRetirement("c", 0), 1)) // Its only user is banned.
 	expectError(t, f.Authorize(retireKeys(member, 1)), "are retired already")
@@ -90,9 +90,9 @@ func TestRetirementAtOldParentsRevokesNoHistory(t *testing.T) {
 
 func TestRetirementRevokesNoEventUnderAKeyAfterTheStolenOne(t *testing.T) {
 	f, parentID := newRetirementFixture(t)
-	f.send(setSigningKey(ban(moderator, outsider), 1))
+	f.send(setSigningKey(ban(moderator, nonMember), 1))
 	f.sendAt(setSigningKey(retireKeys(moderator, 1), 2), parentID)
-	f.expectMembership(outsider, membershipBan)
+	f.expectMembership(nonMember, membershipBan)
 	if retirements := (Retirements{f.Graph}); !retirements.IsRetired("b", 0) || retirements.IsRetired("b", 1) {
 		t.Error("expected key 0 to be retired, and key 1 not to be")
 	}
@@ -144,7 +144,7 @@ func listRevokedEvents(events []*event.Event, isAccepted map[event.ID]bool) map[
 
 // generateRetirements adds random events under three keys of each server, and returns which events are accepted.
 func (f *fixture) generateRetirements(random *rand.Rand) map[event.ID]bool {
-	isAccepted, users := map[event.ID]bool{}, []string{creator, moderator, member, outsider}
+	isAccepted, users := map[event.ID]bool{}, []string{creator, moderator, member, nonMember}
 	for index := range 60 {
 		sender, target := pick(random, users...), pick(random, users...)
 		body := pick(random, join(sender), join(sender), leave(sender), ban(sender, target), invite(sender, target), NewUpgradeBody(sender, event.RoomVersion3),

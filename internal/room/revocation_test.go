@@ -215,7 +215,7 @@ func TestBackdatedUpgradeShieldsNoEvent(t *testing.T) {
 
 func TestUpgradeNeedsAMemberAndVersion2(t *testing.T) {
 	f := newFixture(t)
-	expectError(t, f.Authorize(NewUpgradeBody(outsider, event.RoomVersion3)), "not joined")
+	expectError(t, f.Authorize(NewUpgradeBody(nonMember, event.RoomVersion3)), "not joined")
 	f.send(NewUpgradeBody(member, event.RoomVersion3))
 	expectError(t, f.Authorize(NewUpgradeBody(member, event.RoomVersion3)), "version 3 already")
 }
@@ -227,7 +227,7 @@ func TestLaterCallRemovalReplacesAnEarlierOneOfALowerLevel(t *testing.T) {
 	promotion.Sender = creator
 	base := h.send(promotion)
 	h.send(removeDevices(historyUsers[2], "", second.GetPrefix()))
-	h.sendAt(join(outsider), base)
+	h.sendAt(join(nonMember), base)
 	if h.GetRemovalReason(creator, second) == 0 {
 		t.Error("the second end of the call has no effect")
 	}

@@ -10,7 +10,7 @@ import (
 
 // In version 3 the ID is that of an ordinary member, which can be in the call.
 func TestMemberListOmitsAServerUserOnlyInVersion4(t *testing.T) {
-	serverUserID := GetServerUserID(outsider)
+	serverUserID := GetServerUserID(nonMember)
 	for roomVersion, expected := range map[uint32]bool{event.RoomVersion3: true, event.RoomVersion4: false} {
 		f, list := newFixtureOfVersion(t, roomVersion), MemberList{}
 		f.send(setJoinRule(creator, public))
@@ -24,11 +24,11 @@ func TestMemberListOmitsAServerUserOnlyInVersion4(t *testing.T) {
 
 func TestLaterLockRevokesAJoinBackdatedToAnEarlierLock(t *testing.T) {
 	f := newFixtureOfVersion(t, event.RoomVersion4)
-	earlierID := f.send(lockKeeping(creator, outsider))
+	earlierID := f.send(lockKeeping(creator, nonMember))
 	f.send(setJoinRule(creator, public))
 	f.send(lockKeeping(creator))
-	f.sendAt(join(outsider), earlierID)
-	if membership := f.GetMembership(outsider); membership != membershipNone || (Attendance{f.Graph}).IsEligible(outsider) {
+	f.sendAt(join(nonMember), earlierID)
+	if membership := f.GetMembership(nonMember); membership != membershipNone || (Attendance{f.Graph}).IsEligible(nonMember) {
 		t.Errorf("the membership is %v, expected none and no eligibility", membership)
 	}
 }

@@ -49,22 +49,22 @@ func TestAuthRulesOfVersion4(t *testing.T) {
 		refusal     string
 	}{
 		"setting in version 3":           {3, nil, setLevelSetting(creator, "invite_level", 0), "needs room version 4"},
-		"kept attendees in version 3":    {3, nil, lockKeeping(creator, outsider), "needs room version 4"},
+		"kept attendees in version 3":    {3, nil, lockKeeping(creator, nonMember), "needs room version 4"},
 		"setting after an upgrade":       {3, []*pb.Event{NewUpgradeBody(member, 4)}, setLevelSetting(moderator, "invite_level", 50), ""},
 		"upgrade of version 2":           {2, nil, NewUpgradeBody(creator, 4), "only a room of version 3"},
 		"second upgrade":                 {4, nil, NewUpgradeBody(creator, 4), "only a room of version 3"},
-		"upgrade by an outsider":         {3, nil, NewUpgradeBody(outsider, 4), "not joined"},
+		"upgrade by a non-member":        {3, nil, NewUpgradeBody(nonMember, 4), "not joined"},
 		"setting by a member":            {4, nil, setLevelSetting(member, "later_level", 0), "needs 50"},
 		"level above the sender's":       {4, nil, setLevelSetting(moderator, "later_level", 51), "needs 51"},
-		"member's invite in version 3":   {3, nil, invite(member, outsider), ""},
-		"member's invite in version 4":   {4, nil, invite(member, outsider), "needs 50 to invite"},
-		"invite at the invite level":     {4, []*pb.Event{setLevelSetting(moderator, "invite_level", 0)}, invite(member, outsider), ""},
-		"invite below the invite level":  {4, []*pb.Event{setLevelSetting(creator, "invite_level", 51)}, invite(moderator, outsider), "needs 51 to invite"},
-		"invite by a server user":        {4, []*pb.Event{setLevelSetting(creator, "invite_level", 0), join(serverUser)}, invite(serverUser, outsider), "can only join and leave"},
+		"member's invite in version 3":   {3, nil, invite(member, nonMember), ""},
+		"member's invite in version 4":   {4, nil, invite(member, nonMember), "needs 50 to invite"},
+		"invite at the invite level":     {4, []*pb.Event{setLevelSetting(moderator, "invite_level", 0)}, invite(member, nonMember), ""},
+		"invite below the invite level":  {4, []*pb.Event{setLevelSetting(creator, "invite_level", 51)}, invite(moderator, nonMember), "needs 51 to invite"},
+		"invite by a server user":        {4, []*pb.Event{setLevelSetting(creator, "invite_level", 0), join(serverUser)}, invite(serverUser, nonMember), "can only join and leave"},
 		"leave of a server user":         {4, []*pb.Event{join(serverUser)}, leave(serverUser), ""},
-		"join of a kept attendee":        {4, []*pb.Event{lockKeeping(creator, outsider)}, join(outsider), ""},
-		"join of another user":           {4, []*pb.Event{lockKeeping(creator, "@other:d")}, join(outsider), "not invited"},
-		"join of a kicked kept attendee": {4, []*pb.Event{lockKeeping(creator, outsider), setIntent(kick(creator, outsider), intentKick, "")}, join(outsider), "not invited"},
+		"join of a kept attendee":        {4, []*pb.Event{lockKeeping(creator, nonMember)}, join(nonMember), ""},
+		"join of another user":           {4, []*pb.Event{lockKeeping(creator, "@other:d")}, join(nonMember), "not invited"},
+		"join of a kicked kept attendee": {4, []*pb.Event{lockKeeping(creator, nonMember), setIntent(kick(creator, nonMember), intentKick, "")}, join(nonMember), "not invited"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixtureOfVersion(t, test.roomVersion)
@@ -105,8 +105,8 @@ func TestBackdatedInviteIsRevokedInVersion4(t *testing.T) {
 			f := newFixtureOfVersion(t, event.RoomVersion4)
 			locked := f.send(setJoinRule(creator, inviteOnly))
 			f.send(restriction)
-			f.sendAt(join(outsider), f.sendAt(invite(moderator, outsider), locked))
-			f.expectMembership(outsider, membershipNone)
+			f.sendAt(join(nonMember), f.sendAt(invite(moderator, nonMember), locked))
+			f.expectMembership(nonMember, membershipNone)
 		})
 	}
 }
@@ -114,10 +114,10 @@ func TestBackdatedInviteIsRevokedInVersion4(t *testing.T) {
 func TestBackdatedUpgradeChangesNoValue(t *testing.T) {
 	f := newFixtureOfVersion(t, event.RoomVersion3)
 	base := f.GetHeads()
-	f.send(invite(member, outsider))
+	f.send(invite(member, nonMember))
 	f.send(ban(creator, moderator))
 	f.sendAt(NewUpgradeBody(moderator, event.RoomVersion4), base...)
-	f.expectMembership(outsider, membershipInvite)
+	f.expectMembership(nonMember, membershipInvite)
 	f.expectMembership(moderator, membershipBan)
 	f.send(setLevelSetting(creator, "invite_level", 0))
 }
@@ -181,21 +181,21 @@ func TestLockKeepsTheFirstAttendeesThatFitInAnEvent(t *testing.T) {
 }
 
 func TestLockKeepsNoUserOfAnotherServerWithAListedHash(t *testing.T) {
-	f, lock := newFixtureOfVersion(t, event.RoomVersion4), lockKeeping(creator, outsider)
+	f, lock := newFixtureOfVersion(t, event.RoomVersion4), lockKeeping(creator, nonMember)
 	lock.GetJoinRules().KeptAttendees[0].ServerName = "e"
-	if f.send(lock); (Attendance{f.Graph}).IsEligible(outsider) {
+	if f.send(lock); (Attendance{f.Graph}).IsEligible(nonMember) {
 		t.Error("a hash that is listed for server e keeps a user of server d")
 	}
 }
 
 func TestProofAuthorizesTheJoinOfAKeptAttendee(t *testing.T) {
-	f, lock := newFixtureOfVersion(t, event.RoomVersion4), lockKeeping(creator, outsider)
+	f, lock := newFixtureOfVersion(t, event.RoomVersion4), lockKeeping(creator, nonMember)
 	f.send(setJoinRule(creator, inviteOnly))
-	if f.PermitsEvent(join(outsider), Authority{}) || !f.PermitsEvent(join(outsider), Authority{RoleJoinRules: lock}) {
+	if f.PermitsEvent(join(nonMember), Authority{}) || !f.PermitsEvent(join(nonMember), Authority{RoleJoinRules: lock}) {
 		t.Error("expected the join to be permitted only with the unattached lock that lists its user")
 	}
 	lockID := f.send(lock)
-	if ids := f.ListAuthEvents(f.buildEvent(join(outsider), lockID)); !f.PermitsEvent(join(outsider), Authority{}) || !slices.Equal(ids[RoleJoinRules], lockID[:]) {
+	if ids := f.ListAuthEvents(f.buildEvent(join(nonMember), lockID)); !f.PermitsEvent(join(nonMember), Authority{}) || !slices.Equal(ids[RoleJoinRules], lockID[:]) {
 		t.Errorf("the auth events are %x, expected the attached lock to be named and to permit the join", ids)
 	}
 }
@@ -220,7 +220,7 @@ func resolveWithoutBase(g *Graph) []event.ID {
 }
 
 func TestRandomHistoriesOfVersion4ResolveAlikeInEveryOrder(t *testing.T) {
-	userIDs := []string{creator, moderator, member, outsider, "@second:d", "@third:b", event.FormatServerUserID("d")}
+	userIDs := []string{creator, moderator, member, nonMember, "@second:d", "@third:b", event.FormatServerUserID("d")}
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 4))
 		f := newFixtureOfVersion(t, pick[uint32](random, event.RoomVersion3, event.RoomVersion4))

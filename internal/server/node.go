@@ -237,7 +237,7 @@ func describeError(err error) string {
 	return apierror.Encode(err).Message
 }
 
-// checkAccepting returns why a device should turn to another node, or nil.
+// checkAccepting returns why a device should fail over to another node, or nil.
 func (n *nodeState) checkAccepting() error {
 	switch {
 	case n.isDraining.Load():

@@ -15,7 +15,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// runRetention deletes expired and erased stays until ctx ends.
+// runRetention deletes expired and erased membership records until ctx ends.
 func (s *server) runRetention(ctx context.Context, r *run) error {
 	worker := &retention.Worker{
 		ServerName: s.Config.ServerName, Period: s.Config.Retention.GetPeriod(),
@@ -154,7 +154,7 @@ func (s adminService) EraseUser(ctx context.Context, request *pb.EraseUserReques
 	}
 	var newestEventMs int64
 	var similarUserID string
-	stays := map[event.MembershipID]bool{}
+	membershipIDs := map[event.MembershipID]bool{}
 	for page, isFirst := (retention.UserEventPage{}), true; isFirst || page.NextToken != nil; isFirst = false {
 		page, err = s.listUserEvents(ctx, userIDs, page.NextToken)
 		if err != nil {
@@ -162,12 +162,12 @@ func (s adminService) EraseUser(ctx context.Context, request *pb.EraseUserReques
 		}
 		for _, listed := range page.Events {
 			if newestEventMs = max(newestEventMs, listed.Body.CreatedAtMs); listed.Body.GetCallGrant() == nil {
-				stays[listed.MembershipID] = true
+				membershipIDs[listed.MembershipID] = true
 			}
 		}
 		similarUserID = max(similarUserID, page.SimilarUserID)
 	}
-	if len(stays) == 0 && similarUserID != "" {
+	if len(membershipIDs) == 0 && similarUserID != "" {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has no stay, but %s differs only in case or encoding; user IDs must match exactly", request.UserId, similarUserID)
 	}
 	current, err := s.getRun()
@@ -175,7 +175,7 @@ func (s adminService) EraseUser(ctx context.Context, request *pb.EraseUserReques
 		return nil, err
 	}
 	receipt, err := current.engine.EraseUser(ctx, userIDs, newestEventMs)
-	return &pb.EraseUserResponse{Receipt: receipt, StayCount: uint32(len(stays))}, err
+	return &pb.EraseUserResponse{Receipt: receipt, StayCount: uint32(len(membershipIDs))}, err
 }
 
 func (s adminService) GetErasure(ctx context.Context, request *pb.GetErasureRequest) (*pb.GetErasureResponse, error) {
@@ -194,7 +194,7 @@ func (s adminService) GetErasure(ctx context.Context, request *pb.GetErasureRequ
 		staleMirrors = append(staleMirrors, current.mirror.ListStaleMirrors()...)
 		slices.Sort(staleMirrors)
 		response.StaleMirrors = slices.Compact(staleMirrors)
-		// A quarantined record may have a stay of the user.
+		// A quarantined record may have a membership record of the user.
 		if index := slices.Index(response.ConfirmedServers, s.Config.ServerName); index >= 0 && current.checkQuarantine() != nil {
 			response.ConfirmedServers = slices.Delete(response.ConfirmedServers, index, index+1)
 			response.UnconfirmedServers = append(response.UnconfirmedServers, s.Config.ServerName)

@@ -107,7 +107,7 @@ func (s *Store) HasRecords(set RecordSet) (bool, error) {
 	return run != nil, err
 }
 
-// RepeatPurge has this node serve the last purge request again, since deleted orphans may have had the stays that it covered.
+// RepeatPurge has this node serve the last purge request again, since deleted orphans may have had the membership records that it covered.
 func (b *Batch) RepeatPurge() { b.putRow([]byte(purgeRepetitionKey), []byte(rand.Text())) }
 
 // ListRuns yields every record of set, and ends after an error. compare, unless it is nil, orders the segments by a run with

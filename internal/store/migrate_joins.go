@@ -25,7 +25,7 @@ func convertLastRemoval(m migration, key, value []byte) error {
 	return nil
 }
 
-// deleteJoinTimes deletes the wall dates of an Expiry, and each Expiry.LastJoin, since release 0.2 has left those of erased stays.
+// deleteJoinTimes deletes the wall dates of an Expiry, and each Expiry.LastJoin, since release 0.2 has left those of erased membership records.
 // A purge then removes them from the files, and a compaction from the mirrored log.
 func deleteJoinTimes(m migration, key, value []byte) error {
 	expiry := &pb.Expiry{}

@@ -33,7 +33,7 @@ const (
 	PurgePollInterval = time.Second
 )
 
-// purgedPrefixes has the first byte of every key whose row describes a stay.
+// purgedPrefixes has the first byte of every key whose row describes a membership record.
 var purgedPrefixes = []byte{
 	nodeEntryPrefix[0], FetchedRecords[0], prefixEvent, arrivalPrefix[0], prefixUserEvent, prefixJoinRecord, prefixTombstone, prefixLive, logRecordPrefix, prefixLeave, prefixExpiry, prefixKnockDecision,
 	noticePrefix[0],

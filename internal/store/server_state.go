@@ -40,7 +40,7 @@ func (s *Store) readTime(key string, fallback time.Time) (time.Time, error) {
 	return time.UnixMilli(unixMs), err
 }
 
-// PutConfirmedTime stores the calendar time by which stays expire.
+// PutConfirmedTime stores the calendar time by which membership records expire.
 func (b *Batch) PutConfirmedTime(confirmed time.Time) { b.putTime(confirmedTimeKey, confirmed) }
 
 // ReadConfirmedTime returns the time of PutConfirmedTime, or the zero Time.

@@ -99,7 +99,7 @@ func (s Set) FindDeletion(stream event.Stream) *Deletion {
 	return nil
 }
 
-// HasFinalDeletion reports whether a range that is not provisional contains stored. Its stay has then ended.
+// HasFinalDeletion reports whether a range that is not provisional contains stored. Its membership record has then ended.
 func (s Set) HasFinalDeletion(stored *event.Event) bool {
 	ranges := s.FindDeletion(stored.Stream).listRangesAfter(stored.Body.Sequence - 1)
 	return len(ranges) > 0 && ranges[0].First <= stored.Body.Sequence && !ranges[0].IsProvisional

@@ -519,7 +519,7 @@ export class Transport implements ConnectionListener {
     void this.#runDial(this.#dialCount++, nodeUrl, this.#addMark(nodeUrl));
   }
 
-  /** Moves every known URL of a node to the back. `nodeUrl` is last, so that aliases take turns. */
+  /** Moves every known URL of a node to the back. `nodeUrl` is last, so that aliases alternate. */
   #avoidNode(nodeUrl: string): void {
     const urls = [...this.options.serverUrls.listAliases(nodeUrl), nodeUrl];
     for (const url of urls) this.options.serverUrls.avoid(url);

@@ -276,19 +276,19 @@ func TestServerLeavesTheRoomOnlyIfEveryCopyOfItsEntryIsLost(t *testing.T) {
 	// Server 1 enters at time 0, with server 2 as its only reachable mirror.
 	cut, wipe := newFault(Partition, 0, 8, 0), newFault(Wipe, 3, 4, 1, 2)
 	for name, test := range map[string]struct {
-		faults                                                   []Fault
-		hasWitness, isListedLater, isEventKept, isExpectedInRoom bool
+		faults                                                       []Fault
+		hasPeerReplica, isListedLater, isEventKept, isExpectedInRoom bool
 	}{
 		"every copy is lost":            {faults: []Fault{cut, wipe}},
 		"a mirror keeps its disk":       {faults: []Fault{cut, newFault(Wipe, 3, 4, 1)}, isExpectedInRoom: true},
 		"the disks are lost later":      {faults: []Fault{newFault(Partition, 0, 30, 0), newFault(Wipe, 20, 21, 1, 2)}, isExpectedInRoom: true},
-		"an intact server listed it":    {faults: []Fault{cut, wipe}, hasWitness: true, isExpectedInRoom: true},
+		"an intact server listed it":    {faults: []Fault{cut, wipe}, hasPeerReplica: true, isExpectedInRoom: true},
 		"it lists a member later":       {faults: []Fault{cut, wipe}, isListedLater: true, isExpectedInRoom: true},
 		"a final history has its event": {faults: []Fault{cut, wipe}, isEventKept: true, isExpectedInRoom: true},
 	} {
 		h := &history{Call: NewCall(newHistory(t, test.faults...).options)}
 		bob := h.connect("bob", 1)
-		if h.requestJoin(bob); test.hasWitness {
+		if h.requestJoin(bob); test.hasPeerReplica {
 			h.RecordServerChange(h.now, 0, 0, bob.id, added)
 		}
 		h.RecordServerStreamBreak(toDuration(3), 1)

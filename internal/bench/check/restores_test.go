@@ -10,15 +10,15 @@ func TestWaitForMirrorsLastsFromEvidenceUntilEachIsHeard(t *testing.T) {
 	rollback, deadMirror := newPowerLoss(Rollback, 20, 21, 0), newFault(Kill, 10, 90, 1)
 	rollback.Age = 5 * time.Second
 	splitUntil := func(end float64) Fault { return newFault(Partition, 10, end, 2, 3) }
-	deadWitness := newFault(Kill, 20, 60, 4)
+	deadReplica := newFault(Kill, 20, 60, 4)
 	for name, test := range map[string]struct {
 		faults    []Fault
 		at        float64
 		isSettled bool
 	}{
 		"a peer has the lost writes":         {[]Fault{rollback, deadMirror}, 50, false},
-		"the reachable peers never got them": {[]Fault{rollback, deadMirror, splitUntil(25), deadWitness}, 59, true},
-		"the peer that has them returns":     {[]Fault{rollback, deadMirror, splitUntil(25), deadWitness}, 60, false},
+		"the reachable peers never got them": {[]Fault{rollback, deadMirror, splitUntil(25), deadReplica}, 59, true},
+		"the peer that has them returns":     {[]Fault{rollback, deadMirror, splitUntil(25), deadReplica}, 60, false},
 		"their only holder is wiped":         {[]Fault{rollback, deadMirror, splitUntil(25), newFault(Wipe, 20, 22, 4)}, 50, true},
 		"one mirror is heard":                {[]Fault{newFault(Wipe, 20, 21, 0), newFault(Kill, 10, 40, 1), newFault(Kill, 35, 90, 2)}, 49, false},
 		"both are heard, one at a time":      {[]Fault{newFault(Wipe, 20, 21, 0), newFault(Kill, 10, 40, 1), newFault(Kill, 35, 90, 2)}, 50, true},

@@ -75,7 +75,7 @@ func newDevice(c *call, stepIndex int) *device {
 func (d *device) newClientOptions() client.Options {
 	c, environment := d.call, d.call.driver.Environment
 	endpoint := environment.GetEndpoint(d.server)
-	// Devices take turns at the nodes, as round-robin DNS would make them, and know the other nodes' addresses.
+	// Devices are assigned to the nodes as by round-robin DNS, and know the other nodes' addresses.
 	urls := endpoint.listNodeURLs()
 	first := (c.Index + d.stepIndex) % len(urls)
 	return client.Options{

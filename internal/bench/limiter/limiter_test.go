@@ -67,7 +67,7 @@ func TestSuspendedLimiterAdmitsNobodyUntilItResumes(t *testing.T) {
 		if err := waitBriefly(); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("Wait returned %v while the limiter was suspended, expected a timeout", err)
 		}
-		// There is no second group, so this also fails if the caller that gave up takes a turn.
+		// There is no second group, so this also fails if the caller that gave up takes a slot.
 		if resume(); waitBriefly() != nil {
 			t.Error("Wait failed after the limiter resumed")
 		}

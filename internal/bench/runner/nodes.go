@@ -27,7 +27,7 @@ func listNodes(servers scenario.Servers) (nodes []fault.Node) {
 	return nodes
 }
 
-// placeNodes returns the host of each node. The hosts take turns, but none gets a second node of a server
+// placeNodes returns the host of each node. The hosts are used round-robin, but none gets a second node of a server
 // while another has none.
 func placeNodes(nodes []fault.Node, serverHosts []int) (hosts []int) {
 	hostsByServer := map[int][]int{}

@@ -10,7 +10,7 @@ func TestEventOfAnAcceptedLossStopsNoLaterStart(t *testing.T) {
 	for name, isRolledBack := range map[string]bool{"plain restart": false, "another rollback": true} {
 		t.Run(name, func(t *testing.T) {
 			simulateRoom(t, 5, func(f *fixture) {
-				f.join(nonMirror, "witness")
+				f.join(nonMirror, "observer")
 				time.Sleep(time.Second)
 				f.Servers[serverC].CutPower()
 				f.Servers[serverD].CutPower()

@@ -9,23 +9,23 @@ import (
 	"github.com/rollcall/rollcall/test/slow"
 )
 
-// P4: the only witness of the rollback is a server of the room.
+// P4: only a server of the room has evidence of the rollback.
 func TestRolledBackBareMajorityWithoutMirrorsResumesNoDepartedDevice(t *testing.T) {
 	slow.SkipIfShort(t)
-	const witness = 3
+	const peerReplica = 3
 	for name, test := range map[string]struct{ latency, healDelay time.Duration }{
-		"distant witness": {latency: 490 * time.Millisecond},
-		"late witness":    {latency: defaultRoundTrip / 2, healDelay: limits.ConvergenceTimeout + time.Second},
+		"distant replica": {latency: 490 * time.Millisecond},
+		"late replica":    {latency: defaultRoundTrip / 2, healDelay: limits.ConvergenceTimeout + time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, Options{ServerCount: 4, NodeCounts: []int{3}, RoundTrip: defaultRoundTrip}, func(f *fixture) {
 				f.createRoom()
-				absent, b, nodes := f.join(serverA, "absent"), f.join(witness, "b"), f.Servers[serverA].Nodes
+				absent, b, nodes := f.join(serverA, "absent"), f.join(peerReplica, "b"), f.Servers[serverA].Nodes
 				time.Sleep(5 * time.Second)
 				for _, node := range nodes {
 					f.requireNoError(node.CopyData(0))
 				}
-				mirrors := f.Servers[serverB:witness]
+				mirrors := f.Servers[serverB:peerReplica]
 				for _, mirror := range mirrors {
 					mirror.CutPower()
 				}
@@ -33,14 +33,14 @@ func TestRolledBackBareMajorityWithoutMirrorsResumesNoDepartedDevice(t *testing.
 				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
 				departedID := absent.GetMembershipID()
 				for _, node := range nodes {
-					f.Network.Cut(node.Name, f.Servers[witness].Name)
+					f.Network.Cut(node.Name, f.Servers[peerReplica].Name)
 					f.Network.Cut(node.Name, absent.hostName)
 				}
 				time.Sleep(30 * time.Second)
 				for _, node := range nodes {
 					node.CutPower()
 					f.requireNoError(restoreFirstCopy(node))
-					f.Network.SetConditions(node.Name, f.Servers[witness].Name, memnet.Conditions{Latency: test.latency})
+					f.Network.SetConditions(node.Name, f.Servers[peerReplica].Name, memnet.Conditions{Latency: test.latency})
 					f.Network.Heal(node.Name, absent.hostName)
 				}
 				f.requireNoError(nodes[0].Start())

@@ -9,7 +9,7 @@ import (
 func TestLatePeerThatShowsARollbackMakesTheServerWait(t *testing.T) {
 	const nonMirror = 4
 	simulateRoom(t, 5, func(f *fixture) {
-		f.join(nonMirror, "witness")
+		f.join(nonMirror, "observer")
 		f.join(serverA, "first").hangUp()
 		time.Sleep(time.Second)
 		f.Servers[serverC].Crash()

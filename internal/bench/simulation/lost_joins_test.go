@@ -117,10 +117,10 @@ func TestLostJoinOfABannedUserIsNotRestored(t *testing.T) {
 	})
 }
 
-// P3, P4: only the witness has the leave, which forbids no rejoin.
+// P3, P4: only the reporter has the leave, which forbids no rejoin.
 func TestLostJoinWhoseLeaveADeviceSawIsNotRestored(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {
-		witness := f.join(serverA, "witness")
+		reporter := f.join(serverA, "reporter")
 		var replaced *device
 		f.leaveOnlyCopyOnServerB(func() {
 			replaced = f.join(serverA, "replaced")
@@ -131,7 +131,7 @@ func TestLostJoinWhoseLeaveADeviceSawIsNotRestored(t *testing.T) {
 		endedID := replaced.GetMembershipID()
 		f.Network.HealAll()
 		time.Sleep(limits.ConvergenceTimeout)
-		if f.requireSameMembership(witness); len(replaced.getObservations().endReasons) == 0 {
+		if f.requireSameMembership(reporter); len(replaced.getObservations().endReasons) == 0 {
 			f.Errorf("membership %v has continued after its leave", endedID)
 		}
 	})

@@ -37,7 +37,7 @@ func (f *fixture) healAndRequireRejoin(absent *device, departedID client.Members
 	}
 }
 
-func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
+func TestLostLeaveWithoutAReporterRevivesNoMembership(t *testing.T) {
 	const nonMirror = 3
 	recoveries := map[string]func(*fixture){
 		"wipe":     func(f *fixture) { f.restartServer(serverA, (*Server).WipeData) },

@@ -10,7 +10,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// P4, P6: the witness has the only copy of the removal, and a device that a moderator removed must not rejoin by itself.
+// P4, P6: the reporter has the only copy of the removal, and a device that a moderator removed must not rejoin by itself.
 func TestLostRemovalThatADeviceSawPreventsTheRejoin(t *testing.T) {
 	t.Parallel()
 	recoveries := map[string]func(*Server) error{
@@ -22,22 +22,22 @@ func TestLostRemovalThatADeviceSawPreventsTheRejoin(t *testing.T) {
 		},
 	}
 	for name, changeDisk := range recoveries {
-		for _, isWitnessFirst := range []bool{true, false} {
-			t.Run(fmt.Sprintf("%s, isWitnessFirst=%t", name, isWitnessFirst), func(t *testing.T) {
+		for _, isReporterFirst := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, isReporterFirst=%t", name, isReporterFirst), func(t *testing.T) {
 				simulateRoom(t, 3, func(f *fixture) {
-					removed, witness, b := f.join(serverA, "removed"), f.join(serverA, "witness"), f.join(serverB, "b")
-					f.waitUntil(10*time.Second, f.verifyCall(removed, witness, b))
+					removed, reporter, b := f.join(serverA, "removed"), f.join(serverA, "reporter"), f.join(serverB, "b")
+					f.waitUntil(10*time.Second, f.verifyCall(removed, reporter, b))
 					f.cutServer(serverA)
 					f.requireNoError(f.Servers[serverA].CopyData(0))
 					removed.disconnect()
 					_, err := f.newRoomClient(serverA, creatorName).RemoveFromCall(f.Context(), &pb.RemoveFromCallRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "removed")})
 					f.requireNoError(err)
 					time.Sleep(time.Second)
-					witness.disconnect()
+					reporter.disconnect()
 					f.restartServer(serverA, changeDisk)
 					first := removed
-					if isWitnessFirst {
-						first = witness
+					if isReporterFirst {
+						first = reporter
 					}
 					for _, name := range []string{first.hostName, f.Servers[serverB].Name, f.Servers[serverC].Name} {
 						f.Network.Heal(name, f.Servers[serverA].Name)
@@ -45,7 +45,7 @@ func TestLostRemovalThatADeviceSawPreventsTheRejoin(t *testing.T) {
 					time.Sleep(4 * time.Second)
 					f.Network.HealAll()
 					f.waitUntil(5*time.Second, removed.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, client.Denial{}))
-					f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(witness, b))
+					f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(reporter, b))
 				})
 			})
 		}

@@ -322,7 +322,7 @@ func TestRollbackWithoutMirrorsRevivesNoMembershipThatASnapshotLacked(t *testing
 		f.requireNoError(f.Servers[serverA].CopyData(0))
 		departedID := absent.GetMembershipID()
 		f.Network.Cut(absent.hostName, f.Servers[serverA].Name)
-		// The only witness is disconnected when the lease fires.
+		// The only reporter is disconnected when the lease fires.
 		time.Sleep(14 * time.Second)
 		a.host.Crash()
 		f.Network.Cut(a.hostName, f.Servers[serverA].Name)

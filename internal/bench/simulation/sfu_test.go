@@ -47,7 +47,7 @@ func TestTicketNeedsAnAudienceAndAnOwnLiveMembership(t *testing.T) {
 		}
 		f.requireNoError(requestTicket("b"))
 		f.expectSFUError(requestTicket("a"), pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "has no membership")
-		f.expectSFUError(requestTicket("outsider"), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
+		f.expectSFUError(requestTicket("nonmember"), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
 		b.hangUp()
 		f.expectSFUError(requestTicket("b"), pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "has no membership")
 		if _, err := b.GetSFUTicket(f.Context(), simulatedSFUURL); err == nil {

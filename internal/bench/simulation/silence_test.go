@@ -83,7 +83,7 @@ func TestRollbackPastTheSilenceOfADeviceRevivesNoMembership(t *testing.T) {
 	})
 }
 
-// The viewer's server seals a join, and releases it long after the member has left.
+// The viewer's server finalises a batch with a join, and releases it long after the member has left.
 func TestDeviceIsSentNoDepartedMemberAfterASlowCommit(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {
 		viewer, b := f.join(serverA, "viewer"), f.join(serverB, "b")

@@ -26,7 +26,7 @@ func (f *Federation) newGraphTuning(processClock clock.Clock) *graph.Tuning {
 		return nil
 	}
 	tuning := graph.NewTuning()
-	// CreateRoom commits five events in one turn.
+	// CreateRoom commits five events in one iteration.
 	tuning.MaxInlineUnitCount = 5
 	if f.drawFraction() < 0.75 {
 		tuning.MaxInlineTime = 0

@@ -59,7 +59,7 @@ func getReducedSeedCount() int64 {
 	return count
 }
 
-// simulateTownHalls lets the seeds take turns at profiles.
+// simulateTownHalls assigns the seeds round-robin to profiles.
 func simulateTownHalls(t *testing.T, profiles ...Profile) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+getReducedSeedCount(); seed++ {

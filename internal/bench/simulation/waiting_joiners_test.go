@@ -58,7 +58,7 @@ func TestJoinerHasARosterOrARetryHintInTime(t *testing.T) {
 	simulateRoom(t, 1, func(f *fixture) { f.verifyTimelyRetryHints(20 * time.Millisecond) })
 }
 
-// P5: no later dial takes the turn of one that has waited too long.
+// P5: no later dial takes the slot of one that has waited too long.
 func TestJoinerOfABurstHasARosterOrARetryHintInTime(t *testing.T) {
 	simulateRoom(t, 1, func(f *fixture) { f.verifyTimelyRetryHints(2 * time.Millisecond) })
 }

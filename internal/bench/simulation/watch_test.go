@@ -11,7 +11,7 @@ import (
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
-// The watched server seals a join, and releases it long after the member has left.
+// The watched server finalises a batch with a join, and releases it long after the member has left.
 func TestWatchAddsNoDepartedMemberAfterASlowCommit(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {
 		f.join(serverA, "a")

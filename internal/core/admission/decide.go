@@ -42,7 +42,7 @@ const (
 	OutlivedRetention   Reason = "retention may have deleted the record of a removal"
 	LacksBacklog        Reason = "the rest of a backlog, which may reverse the removal, is overdue"
 	LacksBaseline       Reason = "the events that order the series against a removal are lost"
-	IsOutsideRoom       Reason = "the user is banned, or has left the room since the first join"
+	IsNotRoomMember     Reason = "the user is banned, or has left the room since the first join"
 	AccessDenied        Reason = "the user is suspended or the device revoked"
 	DeviceIsSilent      Reason = "the device's keep-alives are old"
 	UserIsAtLimit       Reason = "max_devices_per_user"
@@ -125,7 +125,7 @@ func (c check) refuseBannedUser(ended Decision) Decision {
 	case c.AccessError != nil:
 		return refuseRequest(AccessDenied, c.AccessError)
 	}
-	return refuseRequest(IsOutsideRoom, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s is banned from the room", c.UserID))
+	return refuseRequest(IsNotRoomMember, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s is banned from the room", c.UserID))
 }
 
 // hasOwnExpiry reports whether the membership has left an Expiry. A removal from the room does that only if it is provisional.
@@ -229,7 +229,7 @@ func (c check) decideRoomRejoin() Decision {
 		return refuseRequest(LacksBaseline, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
 			"the server has lost the events of room %s that order this rejoin against a removal, and waits for a peer to return them", r.ID))
 	case r.IsOutside(c.UserID) && r.Graph.HasRoomExitAfter(c.UserID, ListPrecedingIDs(series)):
-		return cmp.Or(c.deferRefusal(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM), refuseRequest(IsOutsideRoom, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", c.UserID, r.ID)))
+		return cmp.Or(c.deferRefusal(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM), refuseRequest(IsNotRoomMember, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", c.UserID, r.ID)))
 	}
 	return Decision{}
 }

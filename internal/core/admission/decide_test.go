@@ -157,7 +157,7 @@ func TestDecideJoin(t *testing.T) {
 		{"first", "end during a backlog", func(s *scene) { s.endCallAgo(time.Second); s.Sync.Refusal = roomsync.Wait }, wait(AwaitsBacklog)},
 		{"first", "end in an overdue backlog", func(s *scene) { s.endCallAgo(time.Second); s.Sync.Refusal = roomsync.Retry }, endMembership(RemovedWhilePending, callEnded)},
 		{"first", "kick or lifted ban after the request", func(s *scene) { s.removeUserAgo(time.Second); s.isOutside = true }, endMembership(RemovedWhilePending, removedFromRoom)},
-		{"first", "ban after the request", func(s *scene) { s.removeUserAgo(time.Second); s.isBanned = true }, refuse(IsOutsideRoom)},
+		{"first", "ban after the request", func(s *scene) { s.removeUserAgo(time.Second); s.isBanned = true }, refuse(IsNotRoomMember)},
 		{"first", "end and ban in an overdue backlog", func(s *scene) {
 			s.endCallAgo(time.Second)
 			s.isBanned, s.Sync.Refusal = true, roomsync.Retry
@@ -209,7 +209,7 @@ func TestDecideJoin(t *testing.T) {
 			s.length, s.callEnd, s.Stored.DeviceExpiry.FirstJoin.PrecedingEventIds = 4, 3, slices.Repeat([][]byte{{5}}, limits.MaxPrecedingDecisionCount+1)
 		}, refuse(LacksBaseline)},
 		{"rejoin", "exit in an overdue backlog", func(s *scene) { s.roomExit, s.Sync.Refusal = 6, roomsync.Retry }, refuse(LacksBacklog)},
-		{"rejoin", "exit in an incomplete state", func(s *scene) { s.roomExit, s.isOutside, s.Sync.IsIncomplete = 6, true, true }, refuse(IsOutsideRoom)},
+		{"rejoin", "exit in an incomplete state", func(s *scene) { s.roomExit, s.isOutside, s.Sync.IsIncomplete = 6, true, true }, refuse(IsNotRoomMember)},
 		{"rejoin", "lost join of the room", func(s *scene) { s.roomExit, s.isOutside = 4, true }, admit},
 		{"rejoin", "record beyond retention", func(s *scene) {
 			s.Message.UnconfirmedMs = uint32(limits.MinRetentionPeriod.Milliseconds())

@@ -63,7 +63,7 @@ func (m *Machine) isProbed(member *membership) bool {
 }
 
 // awaitsThrottledDial reports whether member's leave waits for a browser that a long outage has throttled (P6). Its entry has
-// expired on every roster, so that extends no stay (P2). Partial renewals may have covered it since the last full one, while
+// expired on every roster, so that extends no membership (P2). Partial renewals may have covered it since the last full one, while
 // its lease ran or in an earlier run, so that one's age is no proof (P3).
 func (m *Machine) awaitsThrottledDial(member *membership) bool {
 	mayBeShown := member.keepAliveAt != 0 && m.now.Sub(member.keepAliveAt) < limits.LeaseDelay+limits.EntryTTL ||

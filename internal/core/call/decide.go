@@ -73,7 +73,7 @@ func (m *Machine) decideJoin(r *Room, j *Join, facts *admission.Facts) bool {
 		r.state.RecordWait(roomsync.RefuseJoin)
 	case admission.ServerIsFull:
 		m.addEffect(JoinShed)
-	case admission.IsOutsideRoom:
+	case admission.IsNotRoomMember:
 		if refusal, isRefusal := errors.AsType[*apierror.Error](decision.Err); isRefusal {
 			decision.Err = refusal.WithDenial(r.state.FindDenial(j.UserID))
 		}

@@ -16,7 +16,7 @@ func TestKeepAliveIsCopiedOnlyToVotersAndToItsOwnEdge(t *testing.T) {
 		s.FinishBatch(edge, &pb.EdgeBatch{ServesOnlyDevices: true}, keepTime)
 	}
 	s.sendJoin(1, 1, false)
-	s.seal()
+	s.finalizeBatch()
 	member := own.sessions[1].membership
 	expectCopies := func(step string, expected map[*Edge]bool) {
 		t.Helper()
@@ -48,7 +48,7 @@ func TestKeepAliveIsCopiedOnlyToVotersAndToItsOwnEdge(t *testing.T) {
 func TestLeaseIsDescribedAsEndedOnlyAfterItsMembershipIsRemoved(t *testing.T) {
 	s := newTranscript(t, 10)
 	s.sendJoin(1, 1, false)
-	s.seal()
+	s.finalizeBatch()
 	member := s.edge.sessions[1].membership
 	if member.describeLease().HasEnded {
 		t.Error("HasEnded is true for a live membership, expected false")

@@ -96,7 +96,7 @@ func TestDeviceTakesItsMembershipFromAConnectionThatAnEdgeResumedLater(t *testin
 		}
 		s.ensureSession(11)
 		s.sendRequest(1, newJoin(0, 1, true))
-		s.seal()
+		s.finalizeBatch()
 		s.lines = nil
 		s.SetTime(s.now.Add(time.Second))
 		s.sendJoin(11, 1, true)
@@ -136,7 +136,7 @@ func TestIndexesFollowTheJoinStatesUnderRandomInputs(t *testing.T) {
 			default:
 				s.SetTime(s.now.Add(time.Duration(random.IntN(3000)) * time.Millisecond))
 				s.Tick()
-				s.seal()
+				s.finalizeBatch()
 			}
 			s.executeEffects()
 			for _, j := range joins {
@@ -152,7 +152,7 @@ func TestIndexesFollowTheJoinStatesUnderRandomInputs(t *testing.T) {
 	}
 	// The three other states end within their iteration.
 	if len(stateCounts) != 6 || stateCounts[joinQueued]+stateCounts[joinBootstrapped]+stateCounts[joinCommitting] > 0 {
-		t.Errorf("the states between two turns are %v, expected all but the queued and the committing ones", stateCounts)
+		t.Errorf("the states between two iterations are %v, expected all but the queued and the committing ones", stateCounts)
 	}
 }
 
@@ -168,9 +168,9 @@ func (s *transcript) checkIndexes(j *Join) {
 // expireMember joins with key on the session number, and lets the lease fire.
 func (s *transcript) expireMember(number uint64, key byte) {
 	s.sendJoin(number, key, false)
-	s.seal()
+	s.finalizeBatch()
 	s.SetTime(s.now.Add(limits.LeaseDelay))
-	s.seal()
+	s.finalizeBatch()
 	s.lines = nil
 }
 
@@ -226,7 +226,7 @@ func TestWokenEdgeTakesNoMembershipFromALaterJoin(t *testing.T) {
 	later := newJoin(1, 1, false)
 	later.GetJoin().AgeMs = 9000
 	s.sendRequest(1, later)
-	s.seal()
+	s.finalizeBatch()
 	s.lines = nil
 
 	s.SetTime(s.now.Add(time.Second))

@@ -32,14 +32,14 @@ func (s *transcript) reloadPage(key byte, hasLeave bool) {
 	rejoin := newRejoin(key+1, key)
 	rejoin.GetJoin().AgeMs = 1
 	s.sendRequest(1, rejoin)
-	s.seal()
+	s.finalizeBatch()
 }
 
 func TestRemovalThatArrivesAfterSeveralReloadsEndsTheLastMembership(t *testing.T) {
 	for _, hasLeave := range []bool{true, false} {
 		s := newTranscript(t, 10)
 		s.sendJoin(1, 1, false)
-		s.seal()
+		s.finalizeBatch()
 		firstID := s.membershipsOf[formatUserID(1)][0].entry.ID
 		for key := byte(1); key <= 3; key++ {
 			s.reloadPage(key, hasLeave)
@@ -51,7 +51,7 @@ func TestRemovalThatArrivesAfterSeveralReloadsEndsTheLastMembership(t *testing.T
 		s.room.state = &roomWithRemoval{s, firstID}
 		s.RecheckRoom(s.room)
 		s.EndExcludedMemberships(s.room)
-		s.seal()
+		s.finalizeBatch()
 		if expected := "commit leave @u1:a key 4 LEAVE_REASON_REMOVED_FROM_CALL"; !slices.Contains(s.lines, expected) {
 			t.Errorf("hasLeave is %t: got %q, expected %q", hasLeave, s.lines, expected)
 		}
@@ -63,7 +63,7 @@ func TestRejoinAfterAHangUpDoesNotSkipAdmission(t *testing.T) {
 	s.sendJoin(1, 1, false)
 	s.reloadPage(1, true)
 	s.sendLeave(1, 2)
-	s.seal()
+	s.finalizeBatch()
 	s.lines = nil
 	s.FinishBatch(s.edge, &pb.EdgeBatch{IsOverloaded: true}, nil)
 	s.sendRequest(1, newRejoin(3, 2))
@@ -81,7 +81,7 @@ func TestReloadDoesNotRestartACallThatEndedAfterItsHangUp(t *testing.T) {
 	s.sendJoin(1, 1, false)
 	leave := &pb.Leave{RoomId: roomID, PublicKey: newPublicKey(1), MayRejoin: true}
 	s.sendRequest(1, &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Leave{Leave: leave}})
-	s.seal()
+	s.finalizeBatch()
 	s.lines, s.room.state = nil, &roomWithCallEnd{s}
 	s.sendRequest(1, newRejoin(2, 1))
 	s.expectLines("to 1: LEAVE_REASON_CALL_ENDED")
@@ -102,7 +102,7 @@ func TestRejoinThatNamesAnEarlierPredecessorUndoesNoRemoval(t *testing.T) {
 			s.room.state = &roomWithRemoval{s, event.ComputeMembershipID(roomID, formatUserID(1), "phone", newPublicKey(test.removedKey))}
 			s.RecheckRoom(s.room)
 			s.EndExcludedMemberships(s.room)
-			s.seal()
+			s.finalizeBatch()
 		}
 		s.sendJoin(1, 1, false)
 		s.reloadPage(1, true)
@@ -117,7 +117,7 @@ func TestRejoinThatNamesAnEarlierPredecessorUndoesNoRemoval(t *testing.T) {
 		rejoin := newRejoin(4, 2)
 		rejoin.GetJoin().AgeMs = 1
 		s.sendRequest(1, rejoin)
-		s.seal()
+		s.finalizeBatch()
 		removeMembership()
 		if s.CountMemberships() != 0 || !slices.Contains(s.lines[len(s.lines)-2:], "to 1: LEAVE_REASON_REMOVED_FROM_CALL") {
 			t.Errorf("%s: got %q, expected the removal of key 4", name, s.lines)

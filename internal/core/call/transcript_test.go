@@ -209,7 +209,7 @@ func (s *transcript) recoverEntry(number uint64, key byte) {
 	s.applyEvent(&pb.Event{Sender: formatUserID(number), Content: &pb.Event_CallEntry{CallEntry: &pb.CallEntry{DeviceId: "phone", PublicKey: newPublicKey(key)}}})
 }
 
-func (s *transcript) seal() {
+func (s *transcript) finalizeBatch() {
 	s.executeEffects()
 	s.FireLeases()
 	s.executeEffects()
@@ -243,7 +243,7 @@ func formatOutput(output *pb.SessionOutput) string {
 // expectLines finalises, and compares the lines since the last call.
 func (s *transcript) expectLines(expected ...string) {
 	s.t.Helper()
-	s.seal()
+	s.finalizeBatch()
 	if !slices.Equal(s.lines, expected) {
 		s.t.Fatalf("the transcript is\n%s\nexpected\n%s", strings.Join(s.lines, "\n"), strings.Join(expected, "\n"))
 	}

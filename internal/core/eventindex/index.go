@@ -1,5 +1,5 @@
 // Package eventindex gives a server's events the one order that WatchEvents needs. Streams order only the events of one room and
-// origin, and the mirrored log lacks other servers' stays. So an [Index] numbers each call event when it is stored, and each control
+// origin, and the mirrored log lacks other servers' call events. So an [Index] numbers each call event when it is stored, and each control
 // event when the graph accepts it, in the same batch. An entry is only a key: deleting the event deletes all that it says.
 //
 // The index is empty, and costs nothing, until the first call of WatchEvents. A cursor is an entry's number and the run that wrote

@@ -8,7 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/roster"
 )
 
-// In the grace period after a start or a stall, no lease fires (P6). That extends nobody's stay (P2): on every
+// In the grace period after a start or a stall, no lease fires (P6). That extends no membership (P2): on every
 // server, an absent membership's TTL counts from the last full renewal, and package call limits a series of periods.
 
 // maxPendingResumeDelay is how long a new leader needs to get the resumes that the nodes have kept for it.

@@ -22,7 +22,7 @@ const (
 	BootstrapTimeout = 6 * time.Second
 	// bootstrapRetryDelay is the hint after BootstrapTimeout.
 	bootstrapRetryDelay = 500 * time.Millisecond
-	// bootstrapAccessDuration is how long a resident sends a room's events to a bootstrapping server whose join has not
+	// bootstrapAccessDuration is how long a current replica sends a room's events to a bootstrapping server whose join has not
 	// arrived.
 	bootstrapAccessDuration = 30 * time.Second
 )
@@ -31,11 +31,11 @@ const (
 type bootstrapPhase uint8
 
 const (
-	// bootstrapFetching waits for a resident's control graph. Only this phase has waiting requests.
+	// bootstrapFetching waits for a current replica's control graph. Only this phase has waiting requests.
 	bootstrapFetching bootstrapPhase = iota
 	// bootstrapJoining waits for the owner to commit and attach the waiters' joins.
 	bootstrapJoining
-	// bootstrapConfirming waits for any server to confirm that it has the join. Without this phase, a resident
+	// bootstrapConfirming waits for any server to confirm that it has the join. Without this phase, a current replica
 	// that crashes midway would leave two bootstrapping servers unaware of each other.
 	bootstrapConfirming
 )
@@ -113,7 +113,7 @@ func (o *Origin) IsBootstrapSource() bool {
 	return o.Room.IsBootstrapping() && o.Room.bootstrap.getUserFor(o) != ""
 }
 
-// BootstrapRoom fetches a room of which the server is no resident, on behalf of userID. A BootstrapResult returns request.
+// BootstrapRoom fetches a room of which the server is no current replica, on behalf of userID. A BootstrapResult returns request.
 func (m *Machine) BootstrapRoom(r *Room, userID string, request any) {
 	if r.bootstrap != nil && r.bootstrap.phase != bootstrapFetching {
 		m.endBootstrap(r)
@@ -206,7 +206,7 @@ func (m *Machine) ResumeBootstrappingPeers(r *Room) {
 		r.hasWaitingBootstrap = false
 		for _, requester := range r.ListRemoteOrigins() {
 			if requester.IsParticipant {
-				requester.waitingUserID = "" // Another resident has admitted it.
+				requester.waitingUserID = "" // Another current replica has admitted it.
 			} else if userID := requester.waitingUserID; userID != "" {
 				m.admitBootstrappingPeer(requester, userID)
 			}
@@ -391,19 +391,19 @@ func (m *Machine) observeBootstrapRefusal(sender *Origin, refusal *pb.Error, ref
 	}
 }
 
-// proveEntry sends this server's first join to a resident that now refuses its user, as after a ban or a lock. That makes
+// proveEntry sends this server's first join to a current replica that now refuses its user, as after a ban or a lock. That makes
 // this server a former one there, and it asks as such for the control events.
-func (m *Machine) proveEntry(resident *Origin) {
-	r, batch := resident.Room, &pb.EventBatch{}
+func (m *Machine) proveEntry(source *Origin) {
+	r, batch := source.Room, &pb.EventBatch{}
 	for _, position := range r.Own.Streams {
 		if position.Stream.Class == event.ClassControl && len(batch.Events) < maxPushCount {
 			first, _ := r.history.ReadStream(position.Stream, 0, 1)
 			batch.Events = append(batch.Events, first...)
 		}
 	}
-	m.chargeWork(resident.Peer, len(batch.Events))
-	m.SendToPeer(resident.Peer, NewEventsMessage(r.ID, batch))
-	m.sendFinalSummary(resident, false, true)
+	m.chargeWork(source.Peer, len(batch.Events))
+	m.SendToPeer(source.Peer, NewEventsMessage(r.ID, batch))
+	m.sendFinalSummary(source, false, true)
 }
 
 func (m *Machine) endBootstrap(r *Room) {

@@ -9,8 +9,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Invariant: no deletion revives a member. The events of a stay are deleted together, and their sequence numbers
-// become ranges of a stream.Deletion, in which no event is accepted again. Only a stay that has ended gets a final
+// Invariant: no deletion revives a member. The events of a membership are deleted together, and their sequence numbers
+// become ranges of a stream.Deletion, in which no event is accepted again. Only a membership that has ended gets a final
 // range. One that may still be live gets a provisional range, which lasts until its origin sends a summary again.
 // See journal/decisions/roster/retention.md.
 
@@ -53,7 +53,7 @@ func (r *Room) hasDeletionAfter(cursor stream.Watermark) bool {
 }
 
 // encodeDeletions returns all deletions of each origin that has one after a cursor. A reader needs them at once,
-// because a stay can span streams.
+// because a membership can span streams.
 func (r *Room) encodeDeletions(cursors map[string][]stream.Watermark) (encoded []*pb.StreamDeletion) {
 	for _, writer := range r.Origins {
 		if !slices.ContainsFunc(cursors[writer.Peer.Name], r.hasDeletionAfter) {

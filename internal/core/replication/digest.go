@@ -27,7 +27,7 @@ func (r *Room) hashNextSequence(position *stream.Position) int {
 	return 1 + size/hashCostSize
 }
 
-// advanceDigests recomputes stale digests within budget, and reports whether any remain. Origins take turns,
+// advanceDigests recomputes stale digests within budget, and reports whether any remain. Origins are served round-robin,
 // because a malicious one can keep its own digest stale for ever.
 func (m *Machine) advanceDigests(r *Room, budget *int) bool {
 	for range r.Origins {

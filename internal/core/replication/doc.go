@@ -7,8 +7,8 @@
 // detached in that room, and its entries age towards their expiry. An audit fetches a whole stream again because
 // two servers' digests of it differ.
 //
-// A participant is a server with a joined user, and a resident is one whose copy of the room is current. To
-// bootstrap a room is to fetch it from a resident, which lets the new server read it until its join arrives.
+// A participant is a server with a joined user, and a current replica is one whose copy of the room is up to date. To
+// bootstrap a room is to fetch it from a current replica, which lets the new server read it until its join arrives.
 // A non-member server has never had a user in the room.
 //
 // The machine does no I/O, reads no clock and starts no goroutine. Its owner, package core, calls

@@ -62,7 +62,7 @@ type History interface {
 	ListMissingParents(serverName string, countLimit int) [][]byte
 	// IsResolving reports whether stored events are still being attached.
 	IsResolving() bool
-	// GetBootstrapProgress is called once the store has the resident's control events.
+	// GetBootstrapProgress is called once the store has the source's control events.
 	GetBootstrapProgress(userID string, isOverdue bool) BootstrapProgress
 }
 

@@ -131,7 +131,7 @@ func TestBacklogOfRenewalsVisitsTheRoomsOnceASecond(t *testing.T) {
 		s.ExpireOrigins()
 		s.receiveOldRenewal("b", age)
 		visitCount += len(s.ListDirtyRooms())
-		s.seal()
+		s.finalizeBatch()
 	}
 	confirmedAge := s.now.Sub(s.room.FindOrigin("b").Entries.GetConfirmedAt())
 	if visitCount != 3 || confirmedAge > age+time.Second {

@@ -16,7 +16,7 @@ import (
 
 func TestLeaveInALargeCallFollowsTheSkippedRenewal(t *testing.T) {
 	const largeCount = maxSmallCallSize + 1
-	finalizeIdle := func(s *transcript) { s.seal() }
+	finalizeIdle := func(s *transcript) { s.finalizeBatch() }
 	for name, test := range map[string]struct {
 		memberCount      int
 		finalizePrevious func(*transcript)
@@ -26,9 +26,9 @@ func TestLeaveInALargeCallFollowsTheSkippedRenewal(t *testing.T) {
 		"large call":    {largeCount, finalizeIdle, tickInterval, true},
 		"small call":    {maxSmallCallSize, finalizeIdle, tickInterval, false},
 		"after a stall": {largeCount, finalizeIdle, limits.RenewalInterval, false},
-		"already sent":  {largeCount, func(s *transcript) { s.commitEvent(1); s.seal() }, tickInterval, false},
+		"already sent":  {largeCount, func(s *transcript) { s.commitEvent(1); s.finalizeBatch() }, tickInterval, false},
 		"new link": {largeCount, func(s *transcript) {
-			s.seal()
+			s.finalizeBatch()
 			s.HandleLinkDown(s.EnsurePeer("b"))
 			s.HandleLinkUp(s.EnsurePeer("b"))
 		}, tickInterval, false},
@@ -95,7 +95,7 @@ func TestLastingBacklogOfRenewalsVisitsNoRoom(t *testing.T) {
 			s.ExpireOrigins()
 			s.receiveOldRenewal("b", age)
 			visitCount += len(s.ListDirtyRooms())
-			s.seal()
+			s.finalizeBatch()
 		}
 		return visitCount
 	}

@@ -142,12 +142,12 @@ func (s *transcript) advanceTime(duration time.Duration) {
 	for range duration / tickInterval {
 		s.SetTime(s.now.Add(tickInterval))
 		s.Tick()
-		s.seal()
+		s.finalizeBatch()
 	}
 }
 
-// seal omits the renewals that follow no message.
-func (s *transcript) seal() {
+// finalizeBatch omits the renewals that follow no message.
+func (s *transcript) finalizeBatch() {
 	for _, result := range cmp.Or(s.Ready(), &Ready{}).Bootstraps {
 		s.lines = append(s.lines, fmt.Sprintf("bootstrap of %v: %v", result.Requests, result.Err))
 	}
@@ -197,7 +197,7 @@ func formatMessage(message *pb.ReplicationMessage) string {
 // expectLines finalises, and compares the lines since the last call.
 func (s *transcript) expectLines(expected ...string) {
 	s.t.Helper()
-	s.seal()
+	s.finalizeBatch()
 	if !slices.Equal(s.lines, expected) {
 		s.t.Fatalf("the transcript is\n%s\nexpected\n%s", strings.Join(s.lines, "\n"), strings.Join(expected, "\n"))
 	}

@@ -12,7 +12,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A readable range is the part of a former server's read limit that the mirrors keep. It may lack a later stay of that
+// A readable range is the part of a former server's read limit that the mirrors keep. It may lack a later membership of that
 // server in the room, so it is a lower bound.
 
 // maxReadableMarkCount bounds the size of one pb.ReadableRange.

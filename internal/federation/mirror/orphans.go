@@ -188,7 +188,7 @@ func (m *Mirror) ListQuarantinedPayloads() (payloads [][]byte, _ error) {
 		payloads, hasRecords = append(payloads, missing...), true
 	}
 	if hasRecords && len(payloads) == 0 {
-		// The log has the same records, so only a purge that has already run may have missed a stay in them.
+		// The log has the same records, so only a purge that has already run may have missed a membership record in them.
 		batch := m.options.Store.NewBatch()
 		batch.DeleteSet(store.QuarantinedRecords)
 		purgeRequest, err := m.options.Store.FindLatestPurgeRequest()

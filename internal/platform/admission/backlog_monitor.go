@@ -30,7 +30,7 @@ func NewBacklogMonitor() (*BacklogMonitor, error) {
 }
 
 // Start queues behind the sockets that are readable and the goroutines that are runnable, and returns a channel
-// that receives when their turn is over. It joins a pass that is in progress.
+// that receives when they have been scheduled. It joins a pass that is in progress.
 func (m *BacklogMonitor) Start() <-chan singleflight.Result {
 	return m.passes.DoChan("", func() (any, error) {
 		m.waitForPoller()

@@ -36,7 +36,7 @@ func (l *Listener) SetLimit(connectionCount int) {
 	l.slots = semaphore.NewWeighted(int64(connectionCount))
 }
 
-// RefuseExcess makes Accept close a connection that exceeds the limit instead of waiting, so that its client turns to
+// RefuseExcess makes Accept close a connection that exceeds the limit instead of waiting, so that its client fails over to
 // another address at once. It must precede Accept.
 func (l *Listener) RefuseExcess() { l.refusesExcess = true }
 

@@ -15,4 +15,4 @@ The known issues had named only the case in which no device saw the leave.
 **No fix was built.** Before the report, the server has the same disk and messages as if the member were live and had yet to resume. It could list no unresumed member after evidence of a loss. Its API would then
 omit live members that its peers show, or refuse reads for up to 9 s, after every disk loss. A snapshot leaves no such evidence, so there it would have to do that at every start.
 
-**Test.** `TestServerListsNoLeaverBeforeItsWitnessResumes`.
+**Test.** `TestServerListsNoLeaverBeforeItsReporterResumes`.

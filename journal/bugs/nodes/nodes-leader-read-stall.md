@@ -7,7 +7,7 @@
 **Cause.** The core reads in its event loop. Raft needed no disk meanwhile, and went on sending heartbeats. The only probe of the core blocked with it, in the goroutine that sheds devices.
 
 **Fix.** `stallMonitor` times every read of the store and the probe of the core. After 3 s the node reports a problem. A leader with a problem hands over to a
-voter without one (`node/resign.go`), and is then unready and sheds its devices. The run cannot stop while its loop is blocked, and its roster streams would send keep-alives for ever, so the
+voter without one (`node/step_down.go`), and is then unready and sheds its devices. The run cannot stop while its loop is blocked, and its roster streams would send keep-alives for ever, so the
 gateway closes the connections of the requests that are running.
 
 A leader without such a successor goes on leading, and the server is unready once its core has not answered for 6 s.

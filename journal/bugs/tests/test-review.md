@@ -158,7 +158,7 @@ Model-reviewed: a model that had written none of them read each changed or delet
 
 | Change | Verdict |
 | --- | --- |
-| After a wipe, the missing-device test allows 9.5 s instead of 3 s | **Looser, and required.** The old bound listed a member whose leave only an absent device had (`TestServerListsNoLeaverBeforeItsWitnessResumes`). It is within P3's 10 s, no frame may be withheld, and the pause and the restart keep 3 s |
+| After a wipe, the missing-device test allows 9.5 s instead of 3 s | **Looser, and required.** The old bound listed a member whose leave only an absent device had (`TestServerListsNoLeaverBeforeItsReporterResumes`). It is within P3's 10 s, no frame may be withheld, and the pause and the restart keep 3 s |
 | `TestStalePowerLevelsAuthorizeNoBan` skipped the heal in version 2 | **Weaker, and corrected.** The forked room is now upgraded, and none of the five bans may apply |
 | `TestRandomModerationSettlesInOneState` had lost its forks under version 2 | **Weaker, and corrected.** It upgrades midway and at the end too |
 | `TestRecommitLogsNoErasedEvent` is deleted | **Weaker, and partly corrected.** A late record enters the log as it is. `TestLateRecordWithAnErasedStayRequestsACompaction` requires that the stay is not stored, and that a compaction is requested |

@@ -28,7 +28,7 @@ Everything here is model-reviewed. A refutation without a test name is reasoning
 | `backup-predates-the-first-peer` | Fixed: `restore` refuses | `TestRestoreOfABackupWithoutPeersKeepsALaterBan` |
 | `clock-ahead-undoes-a-suspension` | Fixed, unless release 0.2 wrote both rules | `TestReinstatementOfVersion02LiftsNoSuspensionWithAnID` |
 | `detach-applies-an-uncommitted-ban` | Fixed | Same test: `TestUncommittedBanOnADetachedNodeHasNoEffect` |
-| `leaver-listed-before-a-report` | Fixed after a known loss; the rest is `snapshot-revives-a-membership` | Same test: `TestServerListsNoLeaverBeforeItsWitnessResumes` |
+| `leaver-listed-before-a-report` | Fixed after a known loss; the rest is `snapshot-revives-a-membership` | Same test: `TestServerListsNoLeaverBeforeItsReporterResumes` |
 | `rollback-replays-an-uncommitted-ban` | Fixed | Same test: `TestUncommittedBanOnANodeWithProofOfARollbackHasNoEffect` |
 | `rollback-without-a-witness` | Fixed for a mirrored receipt; the rest is `snapshot-revives-a-membership` | `TestSnapshotLosesNoMirroredSuspension` |
 | `short-outage-loses-a-removal` | Limit | |

@@ -386,7 +386,7 @@ Each test below failed before its fix.
 | Finding | Fix | Test |
 | --- | --- | --- |
 | A user whose ban applied unattached still read the room, also between two pages of `GetRoom`, and its honest server signed its bans | Requests check the waiting bans | `TestUnattachedBanEndsItsTargetsAccessToTheRoom`, `TestGetRoomFailsIfAccessEndsBetweenPages` |
-| An outsider's 512 MiB of false proofs were for each room whose ID it knew, so it could fill the disk | One quota over all rooms, and a small allowance in each | `TestProofsOfAnOutsiderShareOneQuotaOverAllRooms` |
+| An outsider's 512 MiB of false proofs were for each room whose ID it knew, so it could fill the disk | One quota over all rooms, and a small allowance in each | `TestProofsOfANonMemberShareOneQuotaOverAllRooms` |
 | A relay could replace a disputed proof without end, and no quota counted the new nodes | A replacement that adds nodes is charged | `TestReplacedProofsOfARelayedBanCountTowardsTheQuota` |
 | P3: a check that failed during a request was never disputed, so two honest servers differed until the graph changed | The end of a request schedules a review | `TestServersAgreeWhenAProofChangesDuringARequest` |
 | P6: a small room replayed its stored proofs in one hold of the mutex. Replaying 1,000 bans under power levels of 127 KiB took 14.7 s | Such a room loads in the background | `TestSmallRoomWithStoredProofsLoadsInTheBackground` |

@@ -41,9 +41,9 @@ func (n *Node) findSuccessor() (successor *peer) {
 	return successor
 }
 
-// resignForProblem makes another node the leader if this one has a problem, and the other has none and has caught up. The
+// transferLeadershipOnProblem makes another node the leader if this one has a problem, and the other has none and has caught up. The
 // node must be Raft's leader.
-func (n *Node) resignForProblem() bool {
+func (n *Node) transferLeadershipOnProblem() bool {
 	problem := n.getReportedProblem()
 	if problem == "" {
 		return false
@@ -64,17 +64,17 @@ func (n *Node) transferLeadershipTo(successor *peer) {
 	n.raft.TransferLeader(successor.report.NodeId)
 }
 
-// hasResigned reports whether the node is Raft's leader in a term in which it serves no more. It then sends no heartbeat, so
+// isSteppingDown reports whether the node is Raft's leader in a term in which it serves no more. It then sends no heartbeat, so
 // that the others hold an election if the transfer fails.
-func (n *Node) hasResigned() bool {
+func (n *Node) isSteppingDown() bool {
 	status := n.raft.BasicStatus()
 	return status.RaftState == raft.StateLeader && status.GetTerm() == n.endedTerm
 }
 
-// completeResignation makes the node a follower if no other has taken over, since a leader gives no vote. Raft has no call for
+// completeStepDown makes the node a follower if no other has taken over, since a leader gives no vote. Raft has no call for
 // that, so it starts again from the stored state.
-func (n *Node) completeResignation() error {
-	if n.hasResigned() && n.now.Sub(n.endedAt) >= electionTimeout && !n.raft.HasReady() {
+func (n *Node) completeStepDown() error {
+	if n.isSteppingDown() && n.now.Sub(n.endedAt) >= electionTimeout && !n.raft.HasReady() {
 		return n.startRaft()
 	}
 	return nil
