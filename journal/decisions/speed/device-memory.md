@@ -1,6 +1,6 @@
 # Resident memory and keep-alives for each device
 
-This supersedes the number of workers and the garbage allowance in [idle connections](idle-connections.md).
+This supersedes the number of workers and the garbage allowance in [idle connections](idle-connections.md). [Server cost](server-cost.md) continues from here.
 
 ## Problem
 
