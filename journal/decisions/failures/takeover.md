@@ -11,7 +11,7 @@ With 100,000 devices that took 7 s on 3 cores. The target is a gap in confirmati
   Followers apply each committed write to their preloaded rooms, so an adoption rarely reads the store.
 - **Edges keep their replicas** (`edge/takeover.go`). An edge states the batch position of its replicas. A room without a later write is unchanged, and the core confirms it unread. The others are stale until their first update, and are adopted first.
 - **Dormant sessions** (`edge/dormant_sessions.go`). A session stays attached without a resume, and its keep-alives name its membership. A request or a removal resumes it, and the background resumes 2,000 a second.
-- **Early answers** (`core/call/early_resumes.go`). The lost node's devices are in nearly every room. For 2.5 s, their resumes in unchanged rooms are answered from the stored entry and the inherited lease, and decided in full after the adoption.
+- **Early answers** (`core/call/early_resumes.go`). The lost node's devices are in nearly every room. Their resumes in unchanged, deferred rooms are answered from the stored entry and the inherited lease, and decided in full after the adoption.
 - **Overlapping commits** (`commit/overlap.go`). Up to four batches are in flight, 4 ms apart, so a commit waits for one round trip and not for the previous batch too. Slow disks get one batch at a time.
 
 ## Elections
@@ -94,6 +94,64 @@ With a spin of 0.4 on a busier machine, the adoption ended after 13.6 and 10.2 s
 I expected to halve the cost, and did not. **The registration still takes about 15 µs for each member.** Decoding the join records earlier gained little, because the decoded record is as cold as its bytes were.
 What remains is a cache miss in each of five tables and in each object that a follower allocated long ago. Only a follower that builds the rosters and memberships itself would remove that.
 A peer's room list now uses one iterator, with no gain beyond the noise.
+
+### A federation of 120 servers
+
+In `national` the largest server has 15,000 rooms, nearly all shared, and one of them with 100 servers. Six of its peers fail over at the same moment. Two runs on separate machines, and reading the code beside their profiles, showed these.
+
+| Problem | Evidence | Change |
+| --- | --- | --- |
+| A join waits for each participant's summary, and a peer that had failed over too sent that only when its background adoption reached the room | By reading; a simulated join took over 2 s | A waiting request sends `summary_reminder`, which has the peer adopt the room |
+| Early answers ended after 2.5 s. A later resume could wait for the background, and an edge admits no join while many do | The slowed benchmark's last resume took 6.5 and 9.1 s in two of six runs | They last while the room is deferred, and tell the edge that its replica is current. Two timers are gone |
+| Each tick decided every parked join again, and resuming a room scanned the parked joins of all rooms | By reading | Only its room resumes such a join, from an index |
+| Each join and each summary read all 20,000 offers of the large room | 0.85 s of the loop's first 5.6 s | A join reads those of moderators' servers, and a summary none while the answer is known |
+| The answer that follows a join read from the store the event that the same batch had pushed | 0.36 s of 4.4 s in the benchmark | It omits that event |
+| Over 256 changed rooms were left to the background, and the gap lasted until then | By reading; no profile shows that it happened | The limit is 2,048 |
+| A returning node's first batch read the evicted pages of every room | 14,700 reads in 1.2 s | The room keeps its last description |
+| Peers that had failed over asked for their room lists, which the loop read | 0.20 s of 3.5 s, 90 s after the fault | The link's goroutine reads them |
+| Each edge resumed 500 dormant sessions a second, whatever the core's backlog | By reading | It waits for the answers, with a window of 100 |
+| Half of the leader's heap had ordinary pages | 1 GiB of live objects | 4 GiB have huge pages |
+
+The scan of the offers was partly mine: I had put it ahead of the check for a moderator, to save 0.09 s, and it then cost 0.42 s.
+A reviewing model found that other servers' entries do not expire in a deferred room. Rooms with a renewal older than 20 s are now adopted first, like those with an old lease.
+Most simulated tests of deferred rooms had inherited the last second of a grace period, and so deferred no room. They now wait for its end, and still pass.
+
+The benchmark's flags `-device-count 42000 -room-size 3 -peer-count 4 -peers-per-room 1.7 -join-rate 600` resemble that server. These runs had six cores of a busy machine. Only the last two rows ran in turns, and so only the huge pages have a figure of their own.
+
+| Build | Loop's CPU time in 8 s | Adoption ends | Join p99 |
+| --- | --- | --- | --- |
+| Before, with 1 GiB of huge pages | 4.4 | 4.9 | 1.8 |
+| All changes but the huge pages | 3.9, 3.6, 3.7 | 4.4, 4.0, 3.9 | 2.2, 1.9, 1.1 |
+| With them | **3.2, 3.4, 3.1** | 3.6, 3.7, 3.3 | 1.8, 2.0, 1.3 |
+
+The joins did not gain here: the loop is not saturated, and a join in a shared room needs a summary from among thousands on its link.
+
+I also tried later schedules, on a quarter of the devices with a loop that spun for six times each iteration's duration. Each row is one run of each shape, and the times are in seconds.
+
+| Schedule | Mostly local rooms: p99; adoption ends | Shared rooms |
+| --- | --- | --- |
+| From 1.5 to 5 s (kept) | 1.2; 5.9 | 2.7; 8.8 |
+| From 3.5 to 8 s | 1.0; 6.1 | 2.0; 7.2 |
+| Only in idle time, until 8 s | 1.1; 6.4 | 2.1; 7.9 |
+
+The differences are within the noise of the work itself. A late adoption breaks P3 and a late join only a target, so the schedule stays.
+
+## What stands in the way
+
+**A takeover still costs what exists: about 200 µs for each shared room on this machine, and about three times that on the machines of `national`.** The floor of the design is the rooms that change, a few hundred.
+In the second run the loop had 85% of a core, and needed 13.6 s; that was before the early answers, the offers, the room lists, the window and the huge pages changed. The gap was 3.0 to 4.3 s, of which the election took 0.8 s and the core's start 0.8 s. No trace covers the rest.
+
+| Part of the loop's first 5.6 s in that run | Seconds |
+| --- | --- |
+| Finalisations: first updates to the edges, answers to the peers, exclusions | 1.6 |
+| Peers' messages, nearly all summaries | 1.3 |
+| Registering the rooms | 1.1 |
+| Timers, with the waiting joins | 0.8 |
+| Edges' inputs and the rest | 0.8 |
+
+Building rosters and memberships on the followers would remove about a quarter of that by these profiles, so I did not build it. Every room must be adopted within 10 s for two reasons, and only both changes together would remove the rest:
+other servers' members are confirmed only after an exchange of summaries for each room, and a stream of all rosters begins with each of them.
+The first needs a link that resumes by one digest, and the second a snapshot from the edge's replica.
 
 ## Not built
 

@@ -53,13 +53,12 @@ I had planned to change fifteen readers before the insertion could leave the loo
 An event's ID does not cover its signature. The loop therefore stores and queues a call event with 64 zero bytes, and `event.Signer` computes the signatures in groups of four. The batch copies them in before it is applied, and
 fails if one is missing. The loop signs a smaller remainder itself, so a single join wakes no goroutine.
 
-Control events are still signed on the loop: the graph serves them from memory at any time, and a reader would have to know of the pending signature. In a public room of version 4 there is one for each server and room.
+A join of a room is signed in the same way, unless its attachment needs a job. Other control events are still signed on the loop: the graph serves them from memory at any time, and a reader would have to know of the pending signature.
 
 ## What remains on the loop
 
 | Work | Share | Why it is still there |
 | --- | --- | --- |
-| The server user's control event, once for each room | 7% in calls of 7 | See above |
 | Loading an idle room | 120 to 400 µs for each | A load in the background costs two wake-ups, which a single join would notice. Not built |
 | A peer's entry looks up its tombstone in a room that was loaded from the store | Not measured | |
 
@@ -71,3 +70,18 @@ I expected the block cache of 2 MiB to slow the reads of a large store. A throwa
 The cost was the number of levels to search, up to 67, since one compaction at a time falls behind at that rate. Concurrent compactions would need another rule for a purge's disk space.
 
 On 32 idle cores, with the generator beside it, the code with all these changes took 11,365, 10,409 and 11,760 joins a second. The earlier build did not run beside it there.
+
+## The third pass
+
+Four changes were measured together. The loop no longer signs the join of a room (8% of its profile), hashes the keys that the prefetch has hashed (3%) or releases pinned rows (2%).
+And `Signer.Finish` computes the signatures that no goroutine has begun, so that a loop with a raised priority does not wait for threads without one.
+
+| Measurement, in turns | Before | After |
+| --- | --- | --- |
+| `BenchmarkFirstJoins` on six busy cores, µs of the loop | 78, 77, 80 | **68, 68, 70** |
+| The same on 32 idle AMD EPYC cores | 69, 68, 81 | 67, **109, 97**; the last two waited for their host for 17 and 8 s |
+| `BenchmarkJoinRate` there, joins a second, with the release's other changes | 8,353, 8,409, 8,806 | 8,298, 8,749, 9,646 |
+
+**The target of 12,000 is missed, and the gain on 32 cores is within the noise.** That machine gave the unchanged code 8,400, where another had given it 11,400.
+Its profile shows why the signing gained less there: a commit follows every few joins, before an idle core has woken for the last group, so `Finish` takes 10% of the loop where it took 2 to 3%.
+The mirror record is encoded on the loop and needs the signatures. Moving both to the commit's goroutine would save that tenth. Allocation is another fifth, and the rest is flat.
