@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/cluster"
@@ -12,7 +13,12 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
-const leaderPollInterval = 20 * time.Millisecond
+const (
+	leaderPollInterval = 20 * time.Millisecond
+	// earlyQueryLead is how long before a fault its server is first asked for its leader. A busy host may get no
+	// answer within fault.SelectionLead, above all on a new connection, and must still select the same node as the others.
+	earlyQueryLead = 5 * time.Second
+)
 
 // listNodes numbers the processes of all servers: the first nodes by server, and then the others.
 func listNodes(servers scenario.Servers) (nodes []fault.Node) {
@@ -55,8 +61,30 @@ type targetMessage struct {
 // selectTargets returns the targets of the faults that name a role. Each host selects them by itself, and the
 // merge of the results checks that they agreed.
 func (r *run) selectTargets(schedule *fault.Schedule, notBefore time.Duration) (targets []report.Target) {
+	earlyLeaders := make([]atomic.Pointer[int], r.plan.Scenario.Servers.Count)
+	for _, f := range schedule.NodeFaults {
+		if f.Node == scenario.NodeByIndex {
+			continue
+		}
+		r.goroutines.Go(func() {
+			if r.clock.WaitUntil(r.ctx, f.Start-earlyQueryLead) == nil {
+				voters := make([]int, r.plan.Scenario.Servers.GetVoterCount(f.Server))
+				for index := range voters {
+					voters[index] = index
+				}
+				earlyLeaders[f.Server].Store(new(r.queryLeader(r.ctx, f.Server, voters, earlyQueryLead-fault.SelectionLead)))
+			}
+		})
+	}
+	findLeader := func(ctx context.Context, server int, candidates []int) int {
+		leader := r.queryLeader(ctx, server, candidates, fault.SelectionLead)
+		if early := earlyLeaders[server].Load(); leader == fault.NoNode && early != nil && slices.Contains(candidates, *early) {
+			return *early
+		}
+		return leader
+	}
 	// The only error is the end of the run.
-	_ = schedule.SelectTargets(r.ctx, r.findLeader, r.clock.WaitUntil, func(faultIndex, nodeIndex int) {
+	_ = schedule.SelectTargets(r.ctx, findLeader, r.clock.WaitUntil, func(faultIndex, nodeIndex int) {
 		for _, c := range r.children {
 			c.sendMessage(parentMessage{Target: &targetMessage{schedule == r.externalSchedule, faultIndex, nodeIndex}})
 		}
@@ -69,9 +97,9 @@ func (r *run) selectTargets(schedule *fault.Schedule, notBefore time.Duration) (
 	return targets
 }
 
-// findLeader is a fault.LeaderFinder. It asks all candidates at once, since one may not answer.
-func (r *run) findLeader(ctx context.Context, server int, candidates []int) int {
-	ctx, cancel := context.WithTimeout(ctx, fault.SelectionLead)
+// queryLeader asks all candidates at once, since one may not answer. It returns fault.NoNode if none leads within timeout.
+func (r *run) queryLeader(ctx context.Context, server int, candidates []int, timeout time.Duration) int {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	leaders := make(chan int, len(candidates))
 	for _, index := range candidates {
