@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/config"
-	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/governor"
 	"github.com/rollcall/rollcall/internal/server"
@@ -25,7 +24,6 @@ func (c *serveCommand) Run(ctx context.Context, console *Console, loaded config.
 	signal.Ignore(syscall.SIGHUP)
 	logger := loaded.Log.NewLogger(console.Stderr)
 	slog.SetDefault(logger) // Libraries write to the default of package log.
-	gateway.PreferChaCha20()
 	group, ctx := errgroup.WithContext(ctx)
 	runtimeOptions := governor.Options{PollInterval: 100 * time.Millisecond}
 	if os.Getenv("GOGC") == "" {

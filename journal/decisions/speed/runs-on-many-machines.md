@@ -129,3 +129,18 @@ When the call of 20,000 began to fill, its joins took 6.2 s at p99, nearly all w
 ## Does `national` hold once a busy loop no longer counts as stalled?
 
 No single machine holds its 145 processes with their 14,000 links. This time each further node shares its machine with only one small server.
+
+Both runs had 72 machines for servers.
+
+| Commit, seed, machines for load | Violations | Observed |
+| --- | --- | --- |
+| f37a79cb, 9403, 42 | **73.6 million** | No leader was lost twice. Servers 1 to 6 took 2.8 to 4.6 s at p99 to show a joiner its roster in the failover. Server 0 adopted its rooms in 13.6 s, and then [stayed 11 to 20 s behind its peers](../failures/forwarding-under-a-backlog.md#the-request-itself) until the burst ended |
+| 94c12661, 9404, 39 | **622,053, and the run is void** | Server 0 adopted its rooms in 7.0 s, and stopped shedding 8 s after the fault |
+
+The second run is void because two starved server machines got no answer about the leaders in time, and selected other targets. Two load machines lost over 70% of their CPU time, retransmitted up to 15,000 segments a second,
+and had all violations but one, starting at 120 s on one of them. I merged the other 37 for a diagnosis, which is no figure. Their one violation was a join that reached server 0 over 5 s late during the failover.
+Joins took 6.4 to 8.6 s at p99 in the failover, and 0.9 to 2.6 s outside it. I ended the cluster too early, and lost two server machines' results.
+
+## What do the other scenarios give on the final code?
+
+None fits one machine. `peak` runs beside release 0.3 on the same machines. `national` runs once more, now that a starved host knows the leaders in advance. `soak` gets two machines for its hour, so that no build disturbs it.

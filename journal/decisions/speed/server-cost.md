@@ -45,13 +45,13 @@ One server of three had 16,400 to 16,600 devices in meetings, and its share of a
 | --- | --- | --- | --- |
 | Before | 378, 376, 375 | 0.729, 0.744, 0.713 | |
 | Outboxes keep keys in pooled chunks of 512 bytes | 373, 369, 373 | 0.700, 0.714, 0.716 | No |
-| TLS 1.3 prefers ChaCha20-Poly1305 | 345, 342, 340 | 0.726, 0.711, 0.703 | Yes |
+| TLS 1.3 prefers ChaCha20-Poly1305 | 345, 342, 340 | 0.726, 0.711, 0.703 | No: commit 1a408483, reverted |
 | Garbage of a sixth of the live heap and at least 36 MiB | 435, 451, 424 | 0.779, 0.757, 0.759 | No |
 
 **Chunks.** Keys were 16 to 29% of that server's allocations, but pooling them saved under 3%. It also copies them under the room's mutex, and the hall's p99 was higher in all three runs: 222, 143 and 172 ms against 184, 121 and 121.
 
-**ChaCha20.** The two AES-GCM ciphers were the largest part of a connection, 1.7 KB. `crypto/tls` has no setting for the order of TLS 1.3 suites, so the server sets a variable that Go keeps for `go:linkname`.
-That also applies to links between servers and nodes, whose bulk transfers were not timed. Reordering a client's list in `GetConfigForClient` would be local, but by the source it fails the comparison of two hellos after a HelloRetryRequest.
+**ChaCha20.** The two AES-GCM ciphers were the largest part of a connection, 1.7 KB. `crypto/tls` has no setting for the order of TLS 1.3 suites, so that commit set a private variable of it by `go:linkname`. A saving of 8% does not justify depending on that.
+It also applied to links between servers and nodes, whose bulk transfers were not timed. Reordering a client's list in `GetConfigForClient` would be local, but by the source it fails the comparison of two hellos after a HelloRetryRequest.
 
 **Less garbage took more memory**, which I had not expected. The likely cause is that three collections then fit in 3 s, so the policy takes the load for a recovery.
 
@@ -61,7 +61,7 @@ That window is now 1 s for each 128 MiB of a large heap, because three collectio
 
 **Both targets are still missed.** By the ratios above, `peak` needs about 9.5 to 10 cores and 25 KB for each device.
 
-| Resident memory of a server with 11,300 devices, before ChaCha20 | MiB |
+| Resident memory of a server with 11,300 devices | MiB |
 | --- | --- |
 | Live heap | 131 |
 | Garbage allowance | 64 |
