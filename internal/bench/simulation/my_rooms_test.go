@@ -567,3 +567,24 @@ func (f *fixture) expectNamedRefusal(err error, code pb.ErrorCode, expectedCause
 		f.Errorf("the error is %v, expected %v with %q", err, code, expectedCause)
 	}
 }
+
+// The comparison after the failover gives the invitee's former server the second invite and its end.
+func TestEndOfAnEarlierInviteStopsNoRing(t *testing.T) {
+	simulateInvites(t, func(f *fixture, chair *listUser) {
+		ann := f.newListUser(serverC, "ann")
+		for _, isJoining := range []bool{true, false} {
+			if chair.inviteUser(f.roomID, "Budget", ann); isJoining {
+				_, err := ann.Rooms.JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
+				f.requireNoError(err)
+			}
+			time.Sleep(time.Second)
+			_, err := chair.Rooms.KickUser(f.Context(), &pb.KickUserRequest{RoomId: f.roomID, UserId: ann.userID})
+			f.requireNoError(err)
+			time.Sleep(2 * time.Second)
+		}
+		ringing := chair.startRing(chair.inviteUser(f.roomID, "Budget", ann), ann, time.Minute)
+		ann.awaitList(ringing)
+		f.restartLeader(serverA)
+		f.requireThroughout(limits.ConvergenceTimeout, ann.verifyList(ringing))
+	})
+}

@@ -11,6 +11,7 @@ package notices
 
 import (
 	"bytes"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -160,13 +161,22 @@ func (t *Table) ObserveMember(state *room.Graph, userID string) {
 	if hasEnded && isLocalUser {
 		t.closeInvite(notice)
 	}
-	if hasEnded && (isLocalUser || current.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN) {
+	if hasEnded && (isLocalUser && !t.isRingingForOtherInvite(notice) || !isLocalUser && current.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN) {
 		t.StopRings(userID, notice.RoomId)
 	}
 	if notice.IsWithdrawal = hasEnded && !isLocalUser && t.isLocal(current.Sender) && !t.isLocal(ended.Sender); !notice.IsWithdrawal {
 		notice = nil
 	}
 	t.setNotice(key, notice)
+}
+
+// isRingingForOtherInvite reports whether the user of ended has a ring and another server's open invite in that room. A server that is
+// not in the room can learn of an ended invite long after the next one was announced.
+func (t *Table) isRingingForOtherInvite(ended *pb.Notice) bool {
+	return len(t.endsByTarget[ringTarget{ended.UserId, ended.RoomId}]) > 0 &&
+		slices.ContainsFunc(t.listUserNotices(t.options.ServerName, store.HashUserID(ended.UserId)), func(stored store.StoredNotice) bool {
+			return stored.RoomId == ended.RoomId && !stored.IsRing && !stored.IsClosed && stored.Key.Announcer != t.options.ServerName
+		})
 }
 
 // CloseAll closes a local user's invitations and rings in a room.

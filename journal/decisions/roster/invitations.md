@@ -51,3 +51,8 @@ silently hide a clerk's invitations to 150 committees, so it is 1,000. Counting 
   Such events are now marked until their attachment is observed.
 - A resolution summarises its changes beyond 4,096, which would have left most of a demoted flooder's invitations listed. Local invites are now always reported.
 - The first key prefixes were upper-case letters, which a node's snapshot omits.
+
+## A ring that an old invite stopped
+
+The independent check saw a failover of the caller's server silence a ring. The comparison of idle rooms gave the invitee's server, which had once been in the room, an earlier invite and its end, and any ended invite stopped the user's rings.
+It no longer does while another server has announced an open invite to that room (`TestEndOfAnEarlierInviteStopsNoRing`).
