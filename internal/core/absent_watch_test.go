@@ -79,3 +79,28 @@ func TestOldRenewalOfAnIdlePeerExpiresNoMember(t *testing.T) {
 		time.Sleep(2 * time.Second)
 	})
 }
+
+// The load outlasts the grace period, so the roster never shows the member.
+func TestWatchReportsTheLeaveOfAnOwnMemberOfALoadingRoom(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, _ := f.startCall(abc[:2])
+		b := f.servers["b"]
+		release := b.restartWithBlockedLoad(roomID)
+		b.engine.MarkRecovered()
+		time.AfterFunc(limits.EntryTTL, release)
+		ctx, cancel := context.WithTimeout(context.Background(), 2*limits.EntryTTL)
+		defer cancel()
+		var reasons []pb.LeaveReason
+		_ = b.engine.WatchRosters(ctx, nil, func(response *pb.WatchRostersResponse) error { // It ends with ctx.
+			for _, change := range response.Changes {
+				if change.UserId == "@u:b" {
+					reasons = append(reasons, change.LeaveReason)
+				}
+			}
+			return nil
+		})
+		if !slices.Equal(reasons, []pb.LeaveReason{pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED}) {
+			f.t.Errorf("the member's changes are %v, expected one LEASE_EXPIRED", reasons)
+		}
+	})
+}

@@ -208,7 +208,7 @@ func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.
 			if r.Own.Entries.Find(entry.ID) != nil {
 				continue
 			}
-			reason = cmp.Or(entry.GetHiddenReason(), reason)
+			reason = cmp.Or(r.FindLeaveReason(entry.ID), reason)
 		}
 		delete(awaited, key)
 		expired = append(expired, s.newRosterChange(roomID, entry, reason))

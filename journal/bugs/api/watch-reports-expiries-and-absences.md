@@ -16,3 +16,5 @@ The devices' rosters hide an absent member after 9 s, and the stream passed that
 That stream had also opened before the grace period ended. I first took its 8 s for the timeout of a lost join. It was 35 s after the only renewal that the peers had got, since they shared no room.
 They returned that date, so the server took all its entries for expired, and `GetRoster` omitted the unresumed members instead of waiting. A peer now returns a renewal only while it has an entry of that server
 (`TestOldRenewalOfAnIdlePeerExpiresNoMember`). One of release 0.3 still returns any.
+
+A stream that opened while the room was loading also gave `ENTRY_EXPIRED` for the leave of an own member that no roster had shown. It now reads the stored leave (`TestWatchReportsTheLeaveOfAnOwnMemberOfALoadingRoom`).
