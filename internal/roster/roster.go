@@ -30,6 +30,8 @@ type Entry struct {
 	Stage Stage
 	// ExcludedAt is zero, or since when the ExclusionRule has deferred an exclusion. That rule sets it, and an admission clears it.
 	ExcludedAt clock.Time
+	// Closing is nil, or an event that has closed the call to the entry's user since the join. The owner of the ExclusionRule sets it.
+	Closing *pb.Event
 
 	isShown bool
 	// isPublished is set from the Change that added the entry to the Change that removed it.

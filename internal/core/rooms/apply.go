@@ -246,6 +246,7 @@ func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, so
 		r.Stage.applyGrant(applied)
 	default:
 		r.table.Calls.ObserveControlEvent(r.Call, applied, r.dateRemoval(applied, source))
+		r.Stage.observeControlEvent(applied)
 		r.addControlEvent(applied, source)
 	}
 }

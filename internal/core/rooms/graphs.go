@@ -58,6 +58,7 @@ func (r *Room) ApplyGraphUpdate() {
 		r.Call.HasPublishedState = false
 	}
 	r.applyStateChanges(update.Changes)
+	r.Stage.applyClosings()
 	r.table.attachments.observeAttached(r, update.AttachedIDs)
 	if len(update.Changes) > 0 || update.IsRelayDue {
 		r.MarkDirty()

@@ -72,3 +72,20 @@ On 32 idle cores, 2,000 hands took 2.5, 2.9 and 3.2 ms, and 20,000 took 36, 43 a
 | Break ties by the signed wall time | It orders honest grants, but the malicious one still wins for its 24 hours. |
 | A grant names those that it replaces | It works for one user. A revocation for all users must name every winner, and hands, which are entries, need the same. |
 | Order by the depth of the control parents first, and write a control event when the stamps run out | The control quota bounds that depth. But a grant would need the graph, and hands would need a depth. |
+
+## A call that is closed and opened again
+
+**Problem.** The independent check saw a membership return after `CALL_ENDED` (P3). `join_call_level` excluded by its present value only. A paused or cut-off home server applied the closing and the opening in one batch, and wrote no leave.
+
+**Fix.** When a server attaches an event that sets that level, it marks each entry below it whose control parents do not include the event. The mark excludes while the event's sender could still write it, and the user's level is still too low.
+I first marked only the server's own entries: the home server then ended the membership, but its first renewal after the heal showed the member on the others once more.
+
+| Option | Result, by reasoning |
+| --- | --- |
+| Report such an exclusion as `ENTRY_EXPIRED` | True, but in every normal closing the watchers would lose the reason, and an SFU could not evict the members of a silent server. |
+| Name the memberships in a removal, as `EndCall` does | A removal for all users also refuses the moderators' rejoins, and one for each user costs thousands of control events. |
+
+**What remains.** The marks are in memory. A server that restarts between the opening and the leave can show the member once more, and a home server that crashes while the closing waits for a parent keeps a member that the others hide.
+A demotion and a promotion in a closed call, both during the cut, still return the member. None of these was run.
+
+**Test.** `TestReversedExclusionReturnsNoMember`.

@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// P3: the member's server learns of an exclusion only together with its reversal.
+func TestReversedExclusionReturnsNoMember(t *testing.T) {
+	t.Parallel()
+	for _, exclusion := range []string{"closed call", "ban"} {
+		for _, fault := range []string{"pause", "cut"} {
+			for _, reversingServer := range []int{serverA, serverC} {
+				t.Run(fmt.Sprintf("%s/%s/reversing_server=%d", exclusion, fault, reversingServer), func(t *testing.T) {
+					simulateRoom(t, 3, func(f *fixture) { verifyReversedExclusion(f, exclusion == "ban", fault == "pause", reversingServer) })
+				})
+			}
+		}
+	}
+}
+
+func verifyReversedExclusion(f *fixture, isBan, isPause bool, reversingServer int) {
+	moderatorNames := map[int]string{serverA: creatorName, serverB: "clerk", serverC: "deputy"}
+	var moderators []*device
+	for server := range len(moderatorNames) {
+		moderators = append(moderators, f.join(server, moderatorNames[server]))
+		if server != serverA {
+			_, err := f.newRoomClient(serverA, creatorName).SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: f.formatUserID(server, moderatorNames[server]), Level: 50})
+			f.requireNoError(err)
+		}
+	}
+	member, userID := f.join(serverB, "member"), f.formatUserID(serverB, "member")
+	time.Sleep(limits.GracePeriod)
+	if isPause {
+		f.requireNoError(f.Servers[serverB].Pause())
+	} else {
+		f.cutServer(serverB)
+	}
+	time.Sleep(5 * time.Second)
+	excluding, reversing := f.newRoomClient(serverA, creatorName), f.newRoomClient(reversingServer, moderatorNames[reversingServer])
+	var err error
+	if isBan {
+		_, err = excluding.BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: userID})
+	} else {
+		_, err = excluding.SetRoomSetting(f.Context(), &pb.SetRoomSettingRequest{RoomId: f.roomID, Name: "join_call_level", Value: "50"})
+	}
+	f.requireNoError(err)
+	time.Sleep(time.Second)
+	if isBan {
+		_, err = reversing.UnbanUser(f.Context(), &pb.UnbanUserRequest{RoomId: f.roomID, UserId: userID})
+	} else {
+		_, err = reversing.SetRoomSetting(f.Context(), &pb.SetRoomSettingRequest{RoomId: f.roomID, Name: "join_call_level"})
+	}
+	f.requireNoError(err)
+	time.Sleep(time.Second)
+	if f.Network.HealAll(); isPause {
+		f.requireNoError(f.Servers[serverB].Resume())
+	}
+	time.Sleep(limits.ConvergenceTimeout)
+	if state := member.GetState(); state.Phase != client.Ended {
+		f.Errorf("the member has the state %+v, expected its end", state)
+	}
+	f.requireNoError(f.verifyCall(moderators...)())
+	f.requireSameMembership(moderators...)
+	for _, observer := range []*device{moderators[serverA], moderators[serverC]} {
+		if count := observer.countChanges(client.MemberAdded, "member"); count != 1 {
+			f.Errorf("device %s added the member %d times, expected 1", observer.id, count)
+		}
+	}
+}
