@@ -73,3 +73,44 @@ func verifyReversedExclusion(f *fixture, isBan, isPause bool, reversingServer in
 		}
 	}
 }
+
+// P6: the closing and the opening precede the join, although its server learns of them later.
+func TestLateClosingSparesTheNextMeeting(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		_, err := f.newRoomClient(serverB, "member").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
+		f.requireNoError(err)
+		chair := f.join(serverA, creatorName)
+		time.Sleep(limits.GracePeriod)
+		f.cutServer(serverB)
+		f.setSetting("join_call_level", "50")
+		f.setSetting("join_call_level", "")
+		time.Sleep(limits.ConvergenceTimeout)
+		member := f.join(serverB, "member")
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		f.requireThroughout(limits.ConvergenceTimeout, f.verifyCall(chair, member))
+		f.requireSameMembership(member)
+	})
+}
+
+// P3: a third server cannot date the join, but its home server spares it.
+func TestClosingThatTheHomeServerDoesNotApplyHidesNoMemberForGood(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		_, err := f.newRoomClient(serverA, creatorName).SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: f.formatUserID(serverC, "deputy"), Level: 50})
+		f.requireNoError(err)
+		_, err = f.newRoomClient(serverB, "member").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
+		f.requireNoError(err)
+		chair, deputy := f.join(serverA, creatorName), f.join(serverC, "deputy")
+		time.Sleep(limits.GracePeriod)
+		f.cutServer(serverA)
+		f.setSetting("join_call_level", "50")
+		f.setSetting("join_call_level", "")
+		time.Sleep(limits.ConvergenceTimeout)
+		member := f.join(serverB, "member")
+		time.Sleep(time.Second)
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		f.requireThroughout(limits.ConvergenceTimeout, f.verifyCall(chair, deputy, member))
+		f.requireSameMembership(member)
+	})
+}

@@ -58,7 +58,7 @@ func (r *Room) ApplyGraphUpdate() {
 		r.Call.HasPublishedState = false
 	}
 	r.applyStateChanges(update.Changes)
-	r.Stage.applyClosings()
+	r.Stage.closings.markEntries(r)
 	r.table.attachments.observeAttached(r, update.AttachedIDs)
 	if len(update.Changes) > 0 || update.IsRelayDue {
 		r.MarkDirty()

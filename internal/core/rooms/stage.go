@@ -34,8 +34,7 @@ type Stage struct {
 	// wallDates has the grants that loadGrants has read, and gapEnd is what estimateGap has last applied to them.
 	wallDates map[event.ID]time.Time
 	gapEnd    elapsed.Time
-	// closings has the new events that set join_call_level, until the graph has attached them.
-	closings []*event.Event
+	closings  closings
 }
 
 type stagePolicy struct {
@@ -89,44 +88,12 @@ func (s *Stage) observeChanges(changes []roomgraph.Change, isRebuilt bool) {
 // getExclusion is the stage's part of Room.GetExclusion.
 func (s *Stage) getExclusion(entry *roster.Entry) pb.LeaveReason {
 	switch policy := s.getPolicy(); {
-	case policy.Levels[entry.UserID] < policy.joinLevel || s.isClosedBy(entry.Closing, entry):
+	case policy.Levels[entry.UserID] < policy.joinLevel || isClosedBy(s.room, entry.Closing, entry):
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	case policy.HasStage && !entry.Content.EnforcesStage && entry.Origin == s.room.Own.Entries:
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The device rejoins, and the refusal names its SDK.
 	}
 	return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
-}
-
-// observeControlEvent must be called before a new control event is added to the graph.
-func (s *Stage) observeControlEvent(added *event.Event) {
-	if setting := added.Body.GetRoomSetting(); setting.GetName() == roomgraph.JoinCallLevel.Name && setting.GetLevel() > 0 {
-		s.closings = append(s.closings, added)
-	}
-}
-
-// applyClosings marks the entries that do not follow a newly attached closing of the call. They stay excluded once the call is open
-// again, so their home server ends them even if it learns of both events at once, and no other server shows them meanwhile (P3).
-func (s *Stage) applyClosings() {
-	state, hasMarked := s.room.GetState(), false
-	s.closings = slices.DeleteFunc(s.closings, func(closing *event.Event) bool {
-		if !roomgraph.IsAccepted(state, closing.ID) {
-			return state.Has(closing.ID)
-		}
-		for entry := range s.room.Roster.ListEntries() {
-			if s.isClosedBy(closing.Body, entry) && state.HasAllEvents(entry.ControlParents) && !state.PrecedesEntry(closing.ID, entry.ControlParents) {
-				entry.Closing, hasMarked = closing.Body, true
-			}
-		}
-		return true
-	})
-	if hasMarked {
-		s.room.applyExclusions()
-	}
-}
-
-// isClosedBy accepts a nil closing. It uses the present levels, so that all servers agree, and a former moderator ends no membership.
-func (s *Stage) isClosedBy(closing *pb.Event, entry *roster.Entry) bool {
-	return closing != nil && s.room.GetSettings().GetUserLevel(entry.UserID) < closing.GetRoomSetting().GetLevel() && s.room.GetState().Authorize(closing) == nil
 }
 
 // CheckJoin refuses a device whose entry getExclusion would hide.

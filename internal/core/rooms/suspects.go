@@ -29,7 +29,7 @@ func (r *Room) isSuspect(entry *roster.Entry) (isSuspect bool) {
 	return isSuspect || entry.ExcludedAt != 0
 }
 
-// advanceSuspects reports whether the room still has suspects.
+// advanceSuspects reports whether the room still has suspects, or another exclusion with a timeout.
 func (r *Room) advanceSuspects() bool {
 	previousCount := len(r.suspectingServers)
 	r.suspectingServers = slices.DeleteFunc(r.suspectingServers, func(serverName string) bool {
@@ -39,5 +39,6 @@ func (r *Room) advanceSuspects() bool {
 		r.Roster.HideExcluded()
 		r.MarkDirty()
 	}
-	return r.parentWait.advance(r) || len(r.suspectingServers) > 0
+	hasMarks := r.Stage.closings.expireMarks(r)
+	return r.parentWait.advance(r) || hasMarks || len(r.suspectingServers) > 0
 }

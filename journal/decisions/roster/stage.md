@@ -85,7 +85,10 @@ I first marked only the server's own entries: the home server then ended the mem
 | Report such an exclusion as `ENTRY_EXPIRED` | True, but in every normal closing the watchers would lose the reason, and an SFU could not evict the members of a silent server. |
 | Name the memberships in a removal, as `EndCall` does | A removal for all users also refuses the moderators' rejoins, and one for each user costs thousands of control events. |
 
-**What remains.** The marks are in memory. A server that restarts between the opening and the leave can show the member once more, and a home server that crashes while the closing waits for a parent keeps a member that the others hide.
-A demotion and a promotion in a closed call, both during the cut, still return the member. None of these was run.
+A review of the design found two faults, and tests confirmed both. A join on the cut-off server after the opening was ended too, so a closing is now dated like a removal, and the home server spares a later join.
+And another server hid for good a member that its home server had spared, so it now drops its marks once that server has renewed for 5 s.
 
-**Test.** `TestReversedExclusionReturnsNoMember`.
+**What remains.** A third server on the joiner's side of the cut cannot date the join, and reports that member as ended for those 5 s. The marks are in memory, so a server that restarts before the leave can show the member once more.
+So does a demotion and a promotion in a closed call, both during the cut. The last two were not run.
+
+**Tests.** `reopened_call_test.go`.
