@@ -133,3 +133,19 @@ test("an update that the old connection has not answered is repeated after the m
   deliverRoster();
   await waitUntil("an Update", 5_000, () => target.listMessages("update")[0]);
 });
+
+test("the call resumes at once if the server accepts the resume of an abandoned move", async () => {
+  const { call, clock, sockets, socket, target, publicKey } = await requestMove();
+  await target.open();
+  for (let count = 0; count < 7; count++) {
+    socket.deliver({ case: "delta", value: {} });
+    await clock.advance(second);
+  }
+  assert.ok(target.isClosed);
+  socket.deliver(unavailable);
+  socket.dispatchEvent(new Event("close"));
+  await clock.advance(0.25 * second);
+  const resume = await sockets[2]?.open();
+  assert.deepEqual([resume?.isResume, resume?.isMove, resume?.publicKey], [true, false, publicKey]);
+  assert.notEqual(call.getState().phase, "ended");
+});

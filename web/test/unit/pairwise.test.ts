@@ -93,3 +93,24 @@ test("hexadecimal text matches Node's", () => {
   fc.assert(property, { seed: 1 });
   for (const text of ["0", "0g", "00\n"]) assert.throws(() => decodeHex(text), TypeError);
 });
+
+test("a public key of low order gets no ciphertext, and affects no other channel of its batch", async () => {
+  const lowOrderKeys = [
+    "00".repeat(32),
+    `01${"00".repeat(31)}`,
+    "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+    "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+    ...["ec", "ed", "ee"].map((firstByte) => `${firstByte}${"ff".repeat(30)}7f`),
+  ].map(decodeHex);
+  const queue = createQueue(0);
+  const channels = [...lowOrderKeys, publicKey].map((key, index) => new PairwiseChannel(queue, createId(index), key));
+  // The second round has the stored result of the agreement.
+  for (const index of [1n, 2n]) {
+    const operation = { method: "encrypt", index, input: new Uint8Array(32) } as const;
+    const outputs = await Promise.all(channels.map((channel) => channel.runOperation(operation)));
+    assert.deepEqual(
+      outputs.map((output) => output?.length),
+      [...lowOrderKeys.map(() => undefined), 48],
+    );
+  }
+});
