@@ -17,5 +17,6 @@
 | [key-review](key-review.md) | Review of buckets, unmuting, summaries and lobbies |
 | [review-of-room-version-4](review-of-room-version-4.md) | Review of room version 4, attendees and key retirement |
 | [speed-and-sfu-review](speed-and-sfu-review.md) | Review of the speed work, the SFU gateway and sealed messages |
+| [move-and-lanes-review](move-and-lanes-review.md) | Review of the vector X25519, the move off a leader and the takeover under load |
 | [town-hall-review](town-hall-review.md) | A review of the stage, guests and transfers |
 | [town-hall-trial](town-hall-trial.md) | A town hall from the manual alone |
