@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"testing"
 
 	"connectrpc.com/connect"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -188,4 +190,128 @@ func measureTableSize(b *testing.B, server *cluster.Server) (size int64) {
 		size += info.Size()
 	}
 	return size
+}
+
+// BenchmarkJoinRate times the joins of 14,000 users on open TLS connections of one server, into new calls of 7, without keys.
+// With four servers, the others are its mirrors. Run it with -benchtime 5x.
+func BenchmarkJoinRate(b *testing.B) {
+	const deviceCount, callSize, outstandingCount = 14_000, 7, 512
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	for _, size := range []struct {
+		serverCount, nodeCount int
+		hasEventIndex          bool
+	}{{1, 1, false}, {1, 1, true}, {4, 1, false}, {4, 3, false}} {
+		b.Run(fmt.Sprintf("servers=%d,nodes=%d,index=%t", size.serverCount, size.nodeCount, size.hasEventIndex), func(b *testing.B) {
+			f := newBenchmarkFixture(b, size.serverCount, make([]cluster.NodeOptions, size.nodeCount-1)...)
+			if size.hasEventIndex {
+				f.startEventIndex()
+			}
+			devices, roomIDs := make([]*minimalDevice, deviceCount), make([]string, deviceCount/callSize)
+			f.runConcurrently(deviceCount, func(_ context.Context, index int) (err error) {
+				devices[index], err = f.connectDevice(formatLocalpart(index))
+				return err
+			})
+			for b.Loop() {
+				b.StopTimer()
+				f.runConcurrently(len(roomIDs), func(ctx context.Context, index int) (err error) {
+					roomIDs[index], err = createRoom(ctx, f.newUser(f.home, fmt.Sprint("owner", index)))
+					return err
+				})
+				b.StartTimer()
+				f.runWithConcurrency(outstandingCount, deviceCount, func(_ context.Context, index int) error {
+					return devices[index].joinCall(roomIDs[index%len(roomIDs)])
+				})
+				b.StopTimer()
+				f.runWithConcurrency(outstandingCount, deviceCount, func(_ context.Context, index int) error {
+					return devices[index].leaveCall(roomIDs[index%len(roomIDs)])
+				})
+				b.StartTimer()
+			}
+			shedCount := 0
+			for _, device := range devices {
+				shedCount += device.shedCount
+			}
+			b.ReportMetric(float64(b.N*deviceCount)/b.Elapsed().Seconds(), "joins/s")
+			b.ReportMetric(float64(shedCount), "shed")
+		})
+	}
+}
+
+func (f *benchmarkFixture) newServices(token string) *client.Services {
+	services, err := client.NewServices(client.Options{ServerURL: f.home.URL, Token: client.NewStaticToken(token), TLSConfig: f.federation.NewTLSConfig()})
+	requireSuccess(f.b, err)
+	f.b.Cleanup(services.Close)
+	return services
+}
+
+// BenchmarkRoomList times the SDK's first list of a user who has created that many rooms.
+func BenchmarkRoomList(b *testing.B) {
+	for _, roomCount := range []int{1000, 10_000} {
+		b.Run(fmt.Sprint("rooms=", roomCount), func(b *testing.B) {
+			f := newBenchmarkFixture(b, 1)
+			token, err := f.home.IssueToken("clerk")
+			requireSuccess(b, err)
+			services := f.newServices(token)
+			f.runConcurrently(roomCount, func(ctx context.Context, index int) error {
+				_, err := services.Rooms.CreateRoom(ctx, &pb.CreateRoomRequest{Name: fmt.Sprint("Committee ", index)})
+				return err
+			})
+			requireSuccess(b, f.home.Restart(b.Context()))
+			for b.Loop() {
+				for rooms, err := range services.WatchMyRooms(b.Context()) {
+					if len(rooms) != roomCount {
+						b.Fatalf("the list has %d rooms and the error %v", len(rooms), err)
+					}
+					break
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkEventCatchUp times a backend that has missed 100,000 events.
+func BenchmarkEventCatchUp(b *testing.B) {
+	const deviceCount, roundCount = 1000, 50
+	f := newBenchmarkFixture(b, 1)
+	cursor := f.startEventIndex()
+	devices, roomIDs := make([]*minimalDevice, deviceCount), make([]string, deviceCount/5)
+	f.runConcurrently(len(roomIDs), func(ctx context.Context, index int) (err error) {
+		roomIDs[index], err = createRoom(ctx, f.newUser(f.home, fmt.Sprint("owner", index)))
+		return err
+	})
+	f.runWithConcurrency(deviceCount/4, deviceCount, func(_ context.Context, index int) (err error) {
+		devices[index], err = f.connectDevice(formatLocalpart(index))
+		for round := 0; round < roundCount && err == nil; round++ {
+			if err = devices[index].joinCall(roomIDs[index%len(roomIDs)]); err == nil {
+				err = devices[index].leaveCall(roomIDs[index%len(roomIDs)])
+			}
+		}
+		return err
+	})
+	services := f.newServices(f.home.Secrets.AdminToken)
+	for b.Loop() {
+		missingCount := 2 * deviceCount * roundCount
+		for response, err := range services.WatchEvents(newStepContext(b), &pb.WatchEventsRequest{Cursor: cursor}) {
+			requireSuccess(b, err)
+			for _, watched := range response.Events {
+				missingCount -= min(len(watched.MembershipId), 1)
+			}
+			if missingCount <= 0 {
+				break
+			}
+		}
+		if missingCount != 0 {
+			b.Fatalf("%d call events are missing", missingCount)
+		}
+	}
+}
+
+// startEventIndex returns the first cursor.
+func (f *benchmarkFixture) startEventIndex() (cursor string) {
+	for response, err := range f.newServices(f.home.Secrets.AdminToken).WatchEvents(newStepContext(f.b), nil) {
+		requireSuccess(f.b, err)
+		return response.Cursor
+	}
+	f.b.Fatal("WatchEvents has sent no response")
+	return ""
 }

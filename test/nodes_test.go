@@ -1,9 +1,12 @@
 package test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -276,4 +279,182 @@ func TestDetachedSurvivorWaitsForItsMirrorAndEnforcesAMissedBan(t *testing.T) {
 		t.Fatal("the banned user has joined the call")
 	}
 	requireSuccess(t, checkContains(err.Error(), "banned"))
+}
+
+// addDeviceNode follows docs/operator-guide.md, with the present release.
+func addDeviceNode(t *testing.T, voter *operator) *operator {
+	added := copyOperator(voter)
+	added.installCurrentRelease()
+	added.editConfig(func(c *config.Config) {
+		c.DataDirectory, c.Federation.DirectoryFile = added.resolvePath("data"), added.resolvePath("directory.toml")
+		c.Nodes.Address, c.Nodes.DeviceURL, c.Nodes.ServesOnlyDevices = "127.0.0.1:"+reservePort(t), added.url, true
+	})
+	added.runCommand("config", "check")
+	requireSuccess(t, added.process.Start())
+	return added
+}
+
+func TestDeviceNodeIsAddedAndRemovedDuringACall(t *testing.T) {
+	t.Parallel()
+	first, south := startTwoOperators(t, executable)
+	leader, followers := startThreeNodes(t, first)
+	call := startMonitoredCall(t, leader.runCommand("room", "create", "--public", "--as", "alice"))
+	south.addMember(call, "bob")
+
+	added := addDeviceNode(t, leader)
+	added.waitUntilReady()
+	added.addMember(call, "alice")
+	followers[0].waitForOutput(added.readNodeAddress()+" devices true", "node", "list")
+	added.waitForOutput("3 nodes vote, and 1 only serve devices", "doctor")
+
+	leader.process.Kill()
+	added.addMember(call, "carol")
+	requireSuccess(t, added.process.Stop())
+	call.monitorFor(time.Second)
+	leader.restartServer()
+	leader.waitForOutput("3 nodes vote ", "status")
+	if _, err := os.Stat(added.resolvePath("data/LOCK")); !os.IsNotExist(err) {
+		t.Errorf("the node has a store: %v", err)
+	}
+}
+
+func TestDeviceNodeNamesALeaderOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	u := startNodeUpgrade(t, 1)
+	added := addDeviceNode(t, u.nodes[0])
+	waitUntil(t, convergenceLimit, func() error {
+		_, err := added.tryCommand("status")
+		if err == nil {
+			t.Fatal("the node is ready")
+		}
+		return checkContains(err.Error(), "node "+u.nodes[0].readNodeAddress()+" runs release 0.3")
+	})
+	for _, upgraded := range u.nodes {
+		upgraded.installCurrentRelease()
+		upgraded.restartServer()
+	}
+	added.waitUntilReady()
+	u.requireService(added)
+}
+
+// P1, P4: the followers commit a suspension in a later term, and return as copies from the term of the paused leader.
+func TestPausedLeaderOfCopiesWaitsForItsMirrors(t *testing.T) {
+	t.Parallel()
+	options := make([]cluster.ServerOptions, 2)
+	options[0].OtherNodes = make([]cluster.NodeOptions, 2)
+	servers := launchWithOptions(t, cluster.Options{Servers: options}).Servers
+	skipWithoutBirthTimes(t, servers[0])
+	mirror := servers[1]
+	waitForMirror(t, servers[0], mirror)
+	paused, err := servers[0].FindLeader(newStepContext(t))
+	requireSuccess(t, err)
+	followers := slices.DeleteFunc(slices.Clone(servers[0].Nodes), func(node *cluster.Server) bool { return node == paused })
+	requireSuccess(t, paused.Pause())
+	restartFollowers := func(change func(data string) error) {
+		for _, node := range followers {
+			node.Kill()
+		}
+		for _, node := range followers {
+			requireSuccess(t, errors.Join(change(node.Config.DataDirectory), node.Start()))
+		}
+	}
+	restartFollowers(copyData)
+	requireSuccess(t, followers[0].WaitUntilReady(newStepContext(t)))
+	newServerShell(t, followers[0]).waitForSuccess("user", "suspend", paused.FormatUserID("suspended"))
+	waitForMirror(t, followers[0], mirror)
+	mirror.Kill()
+	restartFollowers(replaceWithCopy)
+	time.Sleep(2 * time.Second) // The copies listen, and are still waiting for the third node.
+	requireSuccess(t, paused.Resume())
+
+	operator := newServerShell(t, paused)
+	waitUntil(t, stepTimeout, func() error {
+		if _, err := operator.tryCommand("room", "create", "--as", "suspended"); err == nil {
+			t.Fatal("the suspended user has created a room")
+		}
+		_, err := operator.tryCommand("status")
+		return checkContains(fmt.Sprint(err), "accept-loss "+mirror.Name)
+	})
+	requireSuccess(t, mirror.Start())
+	requireSuccess(t, paused.WaitUntilReady(newStepContext(t)))
+	operator.expectFailure("suspended", "room", "create", "--as", "suspended")
+}
+
+func (o *operator) newClientOptions(user string) client.Options {
+	return client.Options{ServerURL: o.url, Token: client.NewStaticToken(o.runCommand("token", user)), DeviceID: "laptop", TLSConfig: o.tlsConfig}
+}
+
+// killLeaderWithUncommittedBan returns the dead leader of three dead nodes, whose log alone has a ban of mallory in roomID.
+// A leader commits one batch at a time, so a periodic one can keep the ban out of its log. The setup then starts again.
+func killLeaderWithUncommittedBan(t *testing.T) (leader *operator, roomID, otherRoomID string) {
+	const maxAttemptCount, reason = 8, "a text that only the ban contains"
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /proc")
+	}
+	for range maxAttemptCount {
+		leader, followers := startThreeNodesWithoutPeers(t)
+		roomID, otherRoomID := leader.runCommand("room", "create", "--public", "--as", "alice"), leader.runCommand("room", "create", "--public", "--as", "alice")
+		leader.runCommand("room", "join", roomID, "--as", "mallory")
+		services, err := client.NewServices(leader.newClientOptions("alice"))
+		requireSuccess(t, err)
+		_, err = services.Rooms.SetRoomName(newStepContext(t), &pb.SetRoomNameRequest{RoomId: roomID, Name: "Council"}) // It opens the connection, and fetches the write epoch.
+		requireSuccess(t, errors.Join(err, followers[0].process.Pause(), followers[1].process.Pause()))
+		for _, follower := range followers { // The signal stops a process only once one of its threads has handled it.
+			waitUntil(t, convergenceLimit, func() error {
+				return checkContains(readFile(t, fmt.Sprintf("/proc/%d/status", follower.process.GetPID())), "T (stopped)")
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 700*time.Millisecond)
+		_, err = services.Rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: roomID, UserId: "@mallory:north.test", Reason: reason})
+		cancel()
+		services.Close()
+		if err == nil {
+			t.Fatal("the ban is acknowledged without a majority")
+		}
+		for _, node := range append(followers, leader) {
+			node.process.Kill()
+		}
+		isLogged := false
+		walkFiles(t, leader.resolvePath("data"), func(_ string, content []byte) { isLogged = isLogged || bytes.Contains(content, []byte(reason)) })
+		if isLogged {
+			return leader, roomID, otherRoomID
+		}
+	}
+	t.Fatalf("no file of the leader has the ban after %d attempts", maxAttemptCount)
+	return nil, "", ""
+}
+
+func TestFailedBanOfADetachedLeaderWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
+	for _, action := range []string{"apply", "discard"} {
+		t.Run(action, func(t *testing.T) {
+			t.Parallel()
+			leader, roomID, otherRoomID := killLeaderWithUncommittedBan(t)
+			leader.runCommand("node", "detach", "--accept-loss")
+			leader.editConfig(func(c *config.Config) { c.Nodes = config.Nodes{} })
+			leader.restartServer()
+
+			leader.expectFailure("the check quarantine failed", "status")
+			output, _ := leader.tryCommand("doctor")
+			requireSuccess(t, checkContains(output, "rollcall quarantine apply"))
+			requireSuccess(t, checkContains(leader.runCommand("quarantine", "list"), "@mallory:north.test"))
+			leader.runCommand("room", "join", otherRoomID, "--as", "mallory")
+			mallory, err := client.New(leader.newClientOptions("mallory"))
+			requireSuccess(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			if call, err := mallory.Join(ctx, roomID, client.JoinOptions{}); err == nil {
+				call.Close()
+				t.Fatal("the target of the quarantined ban has joined the call")
+			}
+
+			leader.runCommand("quarantine", action)
+			leader.waitForOutput("quarantine ok", "status")
+			if action == "apply" {
+				leader.expectFailure("banned", "room", "join", roomID, "--as", "mallory")
+			} else {
+				leader.addMember(startMonitoredCall(t, roomID), "mallory")
+			}
+		})
+	}
 }

@@ -231,3 +231,274 @@ func TestDiskUseLevelsOffWithRetentionAndAWipedServerRecovers(t *testing.T) {
 		})
 	}
 }
+
+func TestExportShowsTheEndOfAStayThatItsOriginHasDeleted(t *testing.T) {
+	t.Parallel()
+	servers, offsetFile := launchFederation(t, 3).Servers, filepath.Join(t.TempDir(), "offset")
+	for index, dayCount := range []int{2, 0, 2} {
+		restartWithConfig(t, servers[index], func(c *config.Config) { c.Retention.CallEventDays, c.Debug.WallClockOffsetFile = dayCount, offsetFile })
+	}
+	home, peer := servers[0], servers[1]
+	exportUser := func(server *cluster.Server, user string) string {
+		return newServerShell(t, server).runCommand("user", "export", home.FormatUserID(user), "--format", "json")
+	}
+	roomID := newServerShell(t, peer).runCommand("room", "create", "--public", "--as", "reader")
+	newServerShell(t, home).runCommand("room", "join", roomID, "--as", "owner")
+	call, err := newDevice(t, home, "alice", "phone").Join(newStepContext(t), roomID, client.JoinOptions{})
+	requireSuccess(t, err)
+	defer call.Close()
+	waitUntil(t, stepTimeout, func() error { return checkContains(exportUser(peer, "alice"), "joined_at") })
+	requireSuccess(t, peer.Stop())
+	_, err = call.Leave(newStepContext(t))
+	requireSuccess(t, err)
+	leftAt := time.Now()
+	waitUntil(t, stepTimeout, func() error {
+		// The wall clock advances by one day each second.
+		requireSuccess(t, atomicfile.Replace(offsetFile, fmt.Appendf(nil, "%dh", 24*int(time.Since(leftAt).Seconds())), 0o644))
+		if export := exportUser(home, "alice"); strings.Contains(export, "joined_at") {
+			return fmt.Errorf("the origin still has the stay: %s", export)
+		}
+		return nil
+	})
+	requireSuccess(t, peer.Restart(newStepContext(t)))
+	visitCall(t, home, "later", roomID, "")
+	waitUntil(t, stepTimeout, func() error { return checkContains(exportUser(peer, "later"), "leave_reason") })
+	if export := exportUser(peer, "alice"); !strings.Contains(export, `"leave_reason": "unknown"`) || strings.Contains(export, "left_at") {
+		t.Errorf("the peer exports %s, expected a stay that ended at an unknown time", export)
+	}
+	running, err := newDevice(t, home, "bob", "phone").Join(newStepContext(t), roomID, client.JoinOptions{})
+	requireSuccess(t, err)
+	defer running.Close()
+	waitUntil(t, stepTimeout, func() error { return checkContains(exportUser(peer, "bob"), "joined_at") })
+	token, err := peer.IssueToken("reader")
+	requireSuccess(t, err)
+	if history := newServerShell(t, peer).runCommand("history", roomID, "--token", token); strings.Count(history, ",unknown,") != 1 {
+		t.Errorf("the peer's history is %s, expected one stay that ended at an unknown time", history)
+	}
+}
+
+// All servers are down for 100 days, in which the clock of home stands still.
+func TestStayLastsItsPeriodIfTheClockMissedADowntime(t *testing.T) {
+	t.Parallel()
+	servers := launchFederation(t, 3).Servers
+	home, peer, userID := servers[0], servers[1], servers[0].FormatUserID("zoe")
+	roomID := newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner")
+	newServerShell(t, peer).runCommand("room", "join", roomID, "--as", "resident")
+	time.Sleep(sweepDuration) // The first cycle stores the time.
+	for _, server := range servers {
+		requireSuccess(t, server.Stop())
+	}
+	requireSuccess(t, home.Restart(newStepContext(t)))
+	visitCall(t, home, "zoe", roomID, "recent stay")
+	for _, server := range servers[1:] {
+		setClockOffset(t, server, 100*24*time.Hour)
+	}
+	waitUntil(t, convergenceLimit, verifyExport(t, peer, userID, "recent stay", true))
+
+	restartWithConfig(t, peer, func(c *config.Config) { c.Retention.CallEventDays = 90 })
+	time.Sleep(sweepDuration)
+	requireSuccess(t, verifyExport(t, peer, userID, "recent stay", true)())
+
+	// The origin keeps it too once its clock is corrected, and both delete it a period after its arrival.
+	restartWithConfig(t, home, func(c *config.Config) {
+		c.Retention.CallEventDays, c.Debug.WallClockOffset = 90, config.Duration(100*24*time.Hour)
+	})
+	time.Sleep(sweepDuration)
+	requireSuccess(t, verifyExport(t, home, userID, "recent stay", true)())
+	for _, server := range servers {
+		setClockOffset(t, server, 200*24*time.Hour)
+	}
+	for _, server := range servers[:2] {
+		waitUntil(t, stepTimeout, verifyExport(t, server, userID, "recent stay", false))
+	}
+}
+
+func TestStaysOfAnOriginWhoseClockIsBehindLastTheirPeriod(t *testing.T) {
+	t.Parallel()
+	t.Run("a step back, and one mirror", func(t *testing.T) { verifyPeriodUnderSlowClock(t, 2, false) })
+	t.Run("no stored time, and two mirrors", func(t *testing.T) { verifyPeriodUnderSlowClock(t, 3, true) })
+	t.Run("no stored time, and one mirror", func(t *testing.T) { verifyPeriodUnderSlowClock(t, 2, true) })
+}
+
+func TestOnlyMirrorWhoseClockIsFarAheadDelaysNoDeletion(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	servers := launchFederation(t, 2).Servers
+	home, userID := servers[0], servers[0].FormatUserID("zoe")
+	setClockOffset(t, servers[1], 3650*day)
+	restartWithConfig(t, home, func(c *config.Config) { c.Retention.CallEventDays = 90 })
+	time.Sleep(sweepDuration)
+	visitCall(t, home, "zoe", newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner"), "recent stay")
+	requireSuccess(t, verifyExport(t, home, userID, "recent stay", true)())
+	setClockOffset(t, home, 91*day)
+	waitUntil(t, stepTimeout, verifyExport(t, home, userID, "recent stay", false))
+}
+
+func verifyPeriodUnderSlowClock(t *testing.T, serverCount int, isDiskNew bool) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	servers := launchFederation(t, serverCount).Servers
+	home, peer, userID := servers[0], servers[1], servers[0].FormatUserID("zoe")
+	time.Sleep(sweepDuration) // The first cycle stores the time.
+	if isDiskNew {
+		requireSuccess(t, home.Stop())
+		requireSuccess(t, os.RemoveAll(home.Config.DataDirectory))
+	}
+	setClockOffset(t, home, -100*day)
+	roomID := newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner")
+	for _, server := range servers[1:] {
+		newServerShell(t, server).runCommand("room", "join", roomID, "--as", "resident")
+	}
+	time.Sleep(sweepDuration)
+	visitCall(t, home, "zoe", roomID, "recent stay")
+	waitUntil(t, convergenceLimit, verifyExport(t, peer, userID, "recent stay", true))
+
+	for _, server := range []*cluster.Server{peer, home} {
+		restartWithConfig(t, server, func(c *config.Config) { c.Retention.CallEventDays, c.Debug.WallClockOffset = 90, 0 })
+	}
+	time.Sleep(sweepDuration)
+	for _, server := range servers {
+		requireSuccess(t, verifyExport(t, server, userID, "recent stay", true)())
+	}
+	for _, server := range servers {
+		setClockOffset(t, server, 91*day)
+	}
+	waitUntil(t, stepTimeout, verifyExport(t, peer, userID, "recent stay", false))
+}
+
+func TestStayLastsItsPeriodIfNoMirrorHasStatedItsTime(t *testing.T) {
+	t.Parallel()
+	servers := launchFederation(t, 2).Servers
+	home, peer, userID := servers[0], servers[1], servers[0].FormatUserID("zoe")
+	roomID := newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner")
+	newServerShell(t, peer).runCommand("room", "join", roomID, "--as", "resident")
+	time.Sleep(sweepDuration) // The first cycle stores the time.
+	requireSuccess(t, peer.Stop())
+	setClockOffset(t, home, -100*24*time.Hour)
+	time.Sleep(sweepDuration)
+	visitCall(t, home, "zoe", roomID, "recent stay")
+	requireSuccess(t, peer.Restart(newStepContext(t)))
+	waitUntil(t, convergenceLimit, verifyExport(t, peer, userID, "recent stay", true))
+
+	restartWithConfig(t, peer, func(c *config.Config) { c.Retention.CallEventDays = 90 })
+	time.Sleep(sweepDuration)
+	requireSuccess(t, verifyExport(t, peer, userID, "recent stay", true)())
+}
+
+func TestServerWithoutPeersKeepsAStayFromARunWithAResetClock(t *testing.T) {
+	t.Parallel()
+	home := launchFederation(t, 1).Servers[0]
+	roomID := newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner")
+	time.Sleep(sweepDuration) // The first cycle stores the time.
+	setClockOffset(t, home, -100*24*time.Hour)
+	visitCall(t, home, "zoe", roomID, "recent stay")
+	restartWithConfig(t, home, func(c *config.Config) { c.Retention.CallEventDays, c.Debug.WallClockOffset = 90, 0 })
+	time.Sleep(sweepDuration)
+	requireSuccess(t, verifyExport(t, home, home.FormatUserID("zoe"), "recent stay", true)())
+}
+
+// sweepDuration is more than a server takes to notice and delete a stay.
+const sweepDuration = 5 * time.Second
+
+// verifyExport requires that the export of userID on server has displayName, or lacks it.
+func verifyExport(t *testing.T, server *cluster.Server, userID, displayName string, isExpected bool) func() error {
+	return func() error {
+		export, err := newServerShell(t, server).tryCommand("user", "export", userID)
+		if err == nil && strings.Contains(export, displayName) != isExpected {
+			return fmt.Errorf("the export of %s is %q, expected the presence of %q to be %t", server.Name, export, displayName, isExpected)
+		}
+		return err
+	}
+}
+
+func setClockOffset(t *testing.T, server *cluster.Server, offset time.Duration) {
+	restartWithConfig(t, server, func(c *config.Config) { c.Debug.WallClockOffset = config.Duration(offset) })
+}
+
+func TestErasureUnderAWrongClockKeepsLaterStays(t *testing.T) {
+	t.Parallel()
+	for name, isCorrectedFirst := range map[string]bool{"corrected before the erasure": true, "corrected after it": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			servers := launchFederation(t, 2).Servers
+			home, userID := servers[0], servers[0].FormatUserID("zoe")
+			setClockOffset(t, home, 8*time.Hour)
+			call := startFederatedCall(t, servers...)
+			visitCall(t, home, "zoe", call.roomID, "first stay")
+			if isCorrectedFirst {
+				setClockOffset(t, home, 0)
+			}
+			newServerShell(t, home).runCommand("user", "erase", userID)
+			setClockOffset(t, home, 0)
+			visitCall(t, home, "zoe", call.roomID, "second stay")
+			time.Sleep(sweepDuration)
+			for _, server := range servers {
+				requireSuccess(t, verifyExport(t, server, userID, "first stay", false)())
+				waitUntil(t, convergenceLimit, verifyExport(t, server, userID, "second stay", true))
+			}
+
+			newServerShell(t, home).runCommand("user", "erase", userID)
+			for _, server := range servers {
+				requireSuccess(t, verifyExport(t, server, userID, "second stay", false)())
+			}
+		})
+	}
+}
+
+func TestStaysExpireOnlyByAConfirmedClock(t *testing.T) {
+	t.Parallel()
+	const offset = 100 * 24 * time.Hour
+	for _, serverCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
+			t.Parallel()
+			servers := launchFederation(t, serverCount).Servers
+			home, userID := servers[0], servers[0].FormatUserID("zoe")
+			visitCall(t, home, "zoe", startFederatedCall(t, servers...).roomID, "recent stay")
+			time.Sleep(sweepDuration) // The first cycle stores the time.
+			restartWithConfig(t, home, func(c *config.Config) {
+				c.Retention.CallEventDays, c.Debug.WallClockOffset = 90, config.Duration(offset)
+			})
+			time.Sleep(sweepDuration)
+			requireSuccess(t, verifyExport(t, home, userID, "recent stay", true)())
+			if serverCount > 1 {
+				setClockOffset(t, servers[1], offset)
+				waitUntil(t, stepTimeout, verifyExport(t, home, userID, "recent stay", false))
+			}
+		})
+	}
+}
+
+// One mirror has only the reinstatement, and the other only the later suspension.
+func TestRestoreKeepsASuspensionDespiteAReinstatementUnderAWrongClock(t *testing.T) {
+	t.Parallel()
+	servers := launchFederation(t, 3).Servers
+	home, firstMirror, secondMirror := servers[0], servers[1], servers[2]
+	operator, userID := newServerShell(t, home), home.FormatUserID("zoe")
+	setClockOffset(t, home, 8*time.Hour)
+	operator.runCommand("room", "create", "On one server", "--as", "zoe")
+	operator.waitForOutput(secondMirror.Name+" true 0", "status")
+	secondMirror.Kill()
+	operator.runCommand("user", "suspend", userID)
+	operator.runCommand("user", "reinstate", userID)
+	operator.waitForOutput(firstMirror.Name+" true 0", "status")
+	setClockOffset(t, home, 0)
+	firstMirror.Kill()
+	restoreWithMirror := func(mirror *cluster.Server) {
+		home.Kill()
+		requireSuccess(t, os.RemoveAll(home.Config.DataDirectory))
+		requireSuccess(t, mirror.Start())
+		requireSuccess(t, home.Start())
+	}
+
+	restoreWithMirror(secondMirror)
+	waitUntil(t, stepTimeout, func() error {
+		_, _ = operator.tryCommand("accept-loss", firstMirror.Name) // It fails until the server waits for that mirror.
+		_, err := operator.tryCommand("user", "suspend", userID)
+		return err
+	})
+	operator.waitForOutput(secondMirror.Name+" true 0", "status")
+
+	restoreWithMirror(firstMirror)
+	operator.waitForOutput(firstMirror.Name+" true 0", "status")
+	operator.waitForOutput(userID, "user", "suspensions")
+}

@@ -10,9 +10,12 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/core/rooms"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 var abc = []string{"a", "b", "c"}
@@ -361,5 +364,216 @@ func TestHistoryPageOmitsAStreamWithoutEventsBelowItsMark(t *testing.T) {
 		if isSent := hasSent(awaited.Body.Sender); !isStored || isSent {
 			t.Errorf("isStored is %t and isSent is %t for the event after the gap, expected true and false", isStored, isSent)
 		}
+	})
+}
+
+// Server m signs a second event under its first number, so that hashing its stream again takes 6 s.
+func TestStaleDigestOfOneOriginDelaysNoOtherWork(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a := f.servers["a"]
+		slow := a.restartWithSlowClock()
+		roomID, _ := f.startCall([]string{"a", "m", "b"})
+		forker := f.servers["m"].newForger(roomID)
+		f.muteServer("a")
+		must(0, f.injectEvents("m", "a", roomID, forker.signChain(2000, a.listHeads(roomID)...)...))
+		forker.sequence = 0
+		fork := forker.signJoins(1, a.listHeads(roomID)...)
+		backlog := f.servers["b"].newForger(roomID).signChain(150, fork[0].ID)
+		expectedCount := a.countMembers(roomID) + 1 + len(backlog)
+		must(0, f.injectEvents("b", "a", roomID, backlog...))
+
+		slow.step.Store(int64(time.Millisecond))
+		must(0, f.injectEvents("m", "a", roomID, fork...))
+		honest := inspectRoom(a, roomID, func(r *rooms.Room) *stream.Position {
+			position := r.FindOrigin("b").Streams[0]
+			position.Digest, position.Hashed = stream.Digest{}, 0
+			return position
+		})
+		time.Sleep(time.Second)
+		if count := a.countMembers(roomID); count != expectedCount {
+			t.Errorf("the room has %d members, expected %d", count, expectedCount)
+		}
+		if inspectRoom(a, roomID, func(*rooms.Room) bool { return honest.IsDigestStale() }) {
+			t.Error("the digest of server b is still stale")
+		}
+	})
+}
+
+// Server b is ahead in the continued control stream, with other events under the number of the ban.
+func TestBanInAForkedControlStreamReachesAPeerThatIsAhead(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, devices := f.startCall(abc[:2])
+		a := f.servers["a"]
+		f.servers["b"].join("banned", roomID)
+		a.writeAsRuns(roomID, stream.ReuseThreshold)
+		backup := a.copyDisk()
+		resumeAndBan := func(userIDs ...string) {
+			devices[0].connect(true)
+			time.Sleep(2 * limits.ResumeGrace)
+			for _, userID := range userIDs {
+				must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", userID, requests.ActionBan, ""))
+			}
+			time.Sleep(time.Second)
+		}
+		a.restartWithStreamIndex(0)
+		resumeAndBan("@lost1:b", "@lost2:b", "@lost3:b")
+		a.crash()
+		a.disk = backup
+		a.restartWithStreamIndex(0)
+		a.isolate()
+		resumeAndBan("@banned:b")
+
+		f.connect("a", "b")
+		time.Sleep(5 * time.Second)
+		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
+		f.expectSameView(devices...)
+	})
+}
+
+// startCallWithManyStreams returns a call of a, b and c, in whose room each has written in 30 runs.
+func (f *testFederation) startCallWithManyStreams() (roomID string, devices []*testDevice) {
+	roomID, devices = f.startCall(abc)
+	for _, name := range abc {
+		f.servers[name].writeAsRuns(roomID, 30)
+	}
+	time.Sleep(10 * time.Second)
+	return roomID, devices
+}
+
+func TestPeriodicComparisonDoesNotGrowWithEarlierRuns(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, _ := f.startCallWithManyStreams()
+		link := f.getLink("a", "b")
+		link.configure(func() { link.sentSize = 0 })
+		for range 10 {
+			f.servers["c"].visitCall("visitor", roomID)
+		}
+		link.configure(func() {
+			if link.sentSize > 10<<10 {
+				t.Errorf("a sent b %d bytes during 10 visits of a user of c, expected at most 10 KiB", link.sentSize)
+			}
+		})
+	})
+}
+
+func TestChangedWatermarksFillTheGapOfADeadOrigin(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, devices := f.startCallWithManyStreams()
+		link := f.getLink("a", "b")
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetSummary() != nil }
+		})
+		f.dropMessages("c", "b")
+		devices[2].leave()
+		time.Sleep(2 * linkDelay)
+		f.servers["c"].crash()
+		time.Sleep(5 * time.Second)
+		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
+	})
+}
+
+// To b, which was down while c entered, c is a non-member server until the parent of its join has come from c itself.
+func TestReturningServerAcceptsANewcomerWithManyEvents(t *testing.T) {
+	slow.SkipIfShort(t)
+	for _, runCount := range []int{1, 1, 1, 8} {
+		runFederation(t, abc, func(f *testFederation) {
+			roomID, a, b, c := f.shareRoom("a", "b"), f.servers["a"], f.servers["b"], f.servers["c"]
+			b.crash()
+			must(a.engine.SetRoomName(context.Background(), roomID, "@owner:a", "town hall"))
+			for index := range 2400 {
+				if index%(2400/runCount) == 0 {
+					c.restart()
+					time.Sleep(3 * time.Second)
+				}
+				must(0, c.joinRoom(fmt.Sprintf("%0100d", index), roomID))
+			}
+			c.join("u", roomID)
+			time.Sleep(time.Second)
+			a.crash()
+			b.start()
+			time.Sleep(10 * time.Second)
+			f.expectRoster(roomID, abc[1:], "@u:c")
+		})
+	}
+}
+
+func TestRecoveredServerFetchesMoreStreamsThanOneSummaryOffers(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, a, c := f.shareRoom("b", "a", "c"), f.servers["a"], f.servers["c"]
+		for range 300 {
+			leave := &pb.CallLeave{DeviceId: "phone", PublicKey: make([]byte, 32), Reason: pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED}
+			must(0, f.injectEvents("c", "b", roomID, c.newForger(roomID).signEvent(&pb.Event{Sender: "@u:c", Content: &pb.Event_CallLeave{CallLeave: leave}}, c.listHeads(roomID)...)))
+		}
+		c.crash()
+		time.Sleep(10 * time.Second)
+		a.restartWithEmptyDisk()
+		time.Sleep(10 * time.Second)
+		f.expectSameEventCount(roomID)
+	})
+}
+
+func TestServersAgreeOnTheMembersOfARevokedServerAfterARestart(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		roomID, devices := f.startCall(abm)
+		f.revokeServer("m")
+		f.servers["b"].restart()
+		devices[1].connect(true)
+		time.Sleep(5 * time.Second)
+		f.expectRoster(roomID, abm[:2], "@u:a", "@u:b")
+	})
+}
+
+func TestServersAgreeOnADeadOriginWhoseHistoryNobodyHas(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		a.addDepartedUsers(roomID, 50)
+		a.join("u", roomID)
+		link := f.getLink("b", "a")
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetHistoryRequest() != nil }
+		})
+		f.servers["b"].join("u", roomID)
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
+		a.crash()
+		f.servers["c"].join("u", roomID)
+		time.Sleep(10 * time.Second)
+		f.expectRoster(roomID, abc[1:], "@u:b", "@u:c")
+	})
+}
+
+// The history lane delays the empty page that b was served as a former server, until it has entered the room again.
+func TestLateEmptyHistoryPageCancelsNoLaterOffer(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, a, b := f.shareRoom("a", "b"), f.servers["a"], f.servers["b"]
+		b.leaveRoom("u", roomID)
+		time.Sleep(5 * time.Second)
+		for range replication.CheckpointThreshold {
+			a.visitCall("owner", roomID)
+		}
+		a.restart()
+		link, pages := f.getLink("a", "b"), make(chan *pb.ReplicationMessage, 1)
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool {
+				isDelayed := message.GetHistoryPage() != nil && len(pages) == 0
+				if isDelayed {
+					pages <- message
+				}
+				return isDelayed
+			}
+		})
+		var page *pb.ReplicationMessage
+		select {
+		case page = <-pages:
+		case <-time.After(10 * time.Second):
+			f.t.Fatal("server b has fetched no page as a former server")
+		}
+		link.configure(func() { link.isDropped = nil })
+		must(0, b.joinRoom("u", roomID))
+		time.Sleep(time.Second / 2)
+		link.Send(federation.LaneHistory, replication.EncodeFrame(page))
+		time.Sleep(10 * time.Second)
+		f.expectCallEventCounts(roomID, "@owner:a", map[string]int{"b": 2 * replication.CheckpointThreshold})
 	})
 }

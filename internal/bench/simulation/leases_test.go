@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -208,4 +209,230 @@ func TestWrongWallClocksBreakNoPromise(t *testing.T) {
 			{"at_s": 0, "kind": "clock_skew", "servers": [1], "offset_ms": 300000, "for_s": 120},
 			{"at_s": 30, "kind": "clock_skew", "servers": [0], "offset_ms": -300000, "for_s": 90},
 			{"at_s": 40, "kind": "kill", "servers": [0], "for_s": 1}]}`)
+}
+
+func TestSeriesOfFaultsKeepsNoSilentDeviceAndExpiresNoLiveOne(t *testing.T) {
+	newCrash := func(downtime time.Duration) func(*fixture) {
+		return func(f *fixture) { f.restartServer(serverA, func(*Server) error { time.Sleep(downtime); return nil }) }
+	}
+	for name, loop := range map[string]struct {
+		interrupt   func(*fixture)
+		uptime      time.Duration
+		serverCount int
+	}{
+		"short pauses":               {func(f *fixture) { f.pauseServer(serverA, 1200*time.Millisecond) }, 7 * time.Second, 3},
+		"mostly paused":              {func(f *fixture) { f.pauseServer(serverA, 2800*time.Millisecond) }, 1200 * time.Millisecond, 3},
+		"crashes":                    {newCrash(1500 * time.Millisecond), 6 * time.Second, 3},
+		"frequent crashes":           {newCrash(time.Second), 3 * time.Second, 3},
+		"crashes of the only server": {newCrash(0), 8 * time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, loop.serverCount, func(f *fixture) {
+				a, b, silent := f.join(serverA, "a"), f.join(loop.serverCount-1, "b"), f.join(serverA, "silent")
+				f.waitUntil(10*time.Second, f.verifyCall(a, b, silent))
+				silent.Close()
+				for silentAt := time.Now(); time.Since(silentAt) < 90*time.Second; time.Sleep(loop.uptime) {
+					for _, viewer := range []*device{a, b} {
+						if elapsed := time.Since(silentAt); elapsed >= time.Minute && slices.Contains(viewer.listRoster(), "silent") {
+							f.Fatalf("device %s lists the silent device after %v", viewer.id, elapsed)
+						}
+					}
+					loop.interrupt(f)
+				}
+				if _, leaveCounts := f.countCallEvents(); leaveCounts["silent"] != 1 {
+					f.Errorf("the silent device has %d leaves, expected 1", leaveCounts["silent"])
+				}
+				if count := b.countChanges(client.MemberRemoved, "a"); count != 0 {
+					f.Errorf("b removed the live device %d times, expected 0", count)
+				}
+				f.requireSameMembership(a, b)
+			})
+		})
+	}
+}
+
+// P6: a resume returns all the grace that the device has used.
+func TestDeviceThatResumesLateAfterEachRestartKeepsItsMembership(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		late, b := f.join(serverA, "late"), f.join(serverB, "b")
+		for range 8 {
+			late.disconnect()
+			f.restartServer(serverA, nil)
+			time.Sleep(limits.ResumeGrace)
+			f.Network.HealAll()
+			time.Sleep(2 * time.Second)
+		}
+		f.waitUntil(5*time.Second, f.verifyCall(late, b))
+		f.requireSameMembership(late, b)
+	})
+}
+
+// The copy has every event that the mirrors have, and only the marks of the silence show that it is old.
+func TestRollbackPastTheSilenceOfADeviceRevivesNoMembership(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		absent, b := f.join(serverA, "absent"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(absent, b))
+		departedID := absent.GetMembershipID()
+		absent.disconnect()
+		time.Sleep(10 * time.Second)
+		f.requireNoError(f.Servers[serverA].CopyData(0))
+		time.Sleep(4 * time.Second)
+		f.cutServer(serverA)
+		time.Sleep(10 * time.Second)
+		f.restartServer(serverA, restoreFirstCopy)
+		f.healAndRequireRejoin(absent, departedID, b)
+	})
+}
+
+// The viewer's server finalises a batch with a join, and releases it long after the member has left.
+func TestDeviceIsSentNoDepartedMemberAfterASlowCommit(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		viewer, b := f.join(serverA, "viewer"), f.join(serverB, "b")
+		time.Sleep(2 * time.Second)
+		f.Servers[serverA].SetSyncDelay(2 * limits.RosterFreshness)
+		f.join(serverB, "leaver").hangUp()
+		f.Servers[serverA].SetSyncDelay(time.Second) // The commit with the leave follows that much later.
+		time.Sleep(3 * limits.RosterFreshness)
+		f.waitUntil(5*time.Second, f.verifyCall(viewer, b))
+		if count := viewer.countChanges(client.MemberAdded, "leaver"); count != 0 {
+			f.Errorf("the viewer added the member %d times after its leave, expected 0", count)
+		}
+	})
+}
+
+// Some device is absent throughout, so no renewal is full.
+func TestCrashLoopInWhichDevicesKeepVanishingExpiresNoLiveOne(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		for index := range 15 {
+			f.join(serverA, fmt.Sprint("silent", index)).Close()
+			f.restartServer(serverA, func(*Server) error { time.Sleep(time.Second); return nil })
+			time.Sleep(5 * time.Second)
+			if oldID := fmt.Sprint("silent", index-9); slices.Contains(b.listRoster(), oldID) {
+				f.Errorf("b lists device %s after a minute of silence", oldID)
+			}
+		}
+		if count := b.countChanges(client.MemberRemoved, "a"); count != 0 {
+			f.Errorf("b removed the live device %d times, expected 0", count)
+		}
+		f.requireSameMembership(a, b)
+	})
+}
+
+// P2, P3: the outage is far shorter than limits.EntryTTL, but no renewal of the crash loop before it was full.
+func TestShortOutageAfterACrashLoopHidesNoLiveMember(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		f.join(serverA, "a")
+		b, c := f.join(serverB, "b"), f.join(serverC, "c")
+		f.cutServer(serverC)
+		for index := range 8 {
+			f.join(serverA, fmt.Sprint("silent", index)).Close()
+			f.restartServer(serverA, func(*Server) error { time.Sleep(time.Second); return nil })
+			time.Sleep(5 * time.Second)
+		}
+		f.restartServer(serverA, func(*Server) error {
+			f.Network.HealAll()
+			time.Sleep(limits.ConvergenceTimeout)
+			if !slices.Contains(c.listRoster(), "a") {
+				f.Error("c lacks the live device, whose renewal server B can forward")
+			}
+			return nil
+		})
+		time.Sleep(limits.ConvergenceTimeout)
+		if count := b.countChanges(client.MemberRemoved, "a"); count != 0 {
+			f.Errorf("b removed the live device %d times, expected 0", count)
+		}
+		f.Servers[serverA].CutPower()
+		f.waitUntil(limits.EntryTTL+time.Second, f.verifyCall(b, c))
+	})
+}
+
+// lateUpgradeConnection returns the response to the WebSocket upgrade late, as to a device that stalls.
+type lateUpgradeConnection struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c *lateUpgradeConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	time.Sleep(c.delay)
+	c.delay = 0
+	return count, err
+}
+
+// The server dates the resume by its upgrade. The device vanishes before its next periodic keep-alive.
+func TestResumeAfterASlowHandshakeGetsAFullLease(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		var isSlow atomic.Bool
+		a := f.startDevice(deviceOptions{id: "a", wrapConnection: func(connection net.Conn) net.Conn {
+			if !isSlow.Load() {
+				return connection
+			}
+			return &lateUpgradeConnection{Conn: connection, delay: 5500 * time.Millisecond}
+		}}).waitJoined()
+		b := f.join(serverA, "b")
+		isSlow.Store(true)
+		a.host.Crash()
+		time.Sleep(4 * time.Second)
+		f.waitUntil(5*time.Second, a.verifyResumed)
+		time.Sleep(100 * time.Millisecond)
+		a.disconnect()
+		time.Sleep(limits.LeaseDelay - time.Second)
+		if actual := b.listRoster(); len(actual) != 2 {
+			f.Errorf("the roster is %v one second before the end of the lease of device a, expected a and b", actual)
+		}
+	})
+}
+
+// P5: the restart ends first dials that have waited for long, as an overloaded server does.
+func TestJoinsDuringAPauseThatEndsInARestartCompleteInTime(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		f.requireNoError(f.Servers[serverA].Pause())
+		var joiners []*device
+		for index := range 20 {
+			joiners = append(joiners, f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index)}))
+		}
+		time.Sleep(13 * time.Second)
+		f.Servers[serverA].Crash()
+		f.requireNoError(f.Servers[serverA].Start())
+		f.waitUntil(10*time.Second, f.verifyCall(joiners...))
+	})
+}
+
+// P2: the grace period takes 9 s of the allowance, and a real process needs a part of the rest to start.
+func TestListenersOfALargeCallLoseAVanishedMemberSoonAfterTheGracePeriod(t *testing.T) {
+	slow.SkipIfShort(t)
+	t.Parallel()
+	const listenerCount, maxDelay = 130, limits.GracePeriod + 500*time.Millisecond
+	for name, interrupt := range map[string]func(*fixture, time.Duration){
+		"pause": func(f *fixture, duration time.Duration) { f.pauseServer(serverA, duration) },
+		"power loss": func(f *fixture, duration time.Duration) {
+			f.restartServer(serverA, func(*Server) error { time.Sleep(duration); return nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				var listeners []*device
+				for index := range listenerCount {
+					listeners = append(listeners, f.startDevice(deviceOptions{server: serverA, id: fmt.Sprint("listener", index), isListener: true}))
+				}
+				vanished := f.join(serverA, "vanished")
+				time.Sleep(5 * time.Second)
+				vanished.host.PowerOff()
+				interrupt(f, time.Minute)
+				returnedAt := time.Now()
+				f.waitUntil(2*limits.ConvergenceTimeout, func() error {
+					for _, listener := range listeners {
+						if listener.countChanges(client.MemberRemoved, "vanished") == 0 {
+							return fmt.Errorf("%s lists the vanished member", listener.id)
+						}
+					}
+					return nil
+				})
+				if delay := time.Since(returnedAt); delay > maxDelay {
+					f.Errorf("the last listener lost the member %v after the server's return, expected at most %v", delay, maxDelay)
+				}
+			})
+		})
+	}
 }

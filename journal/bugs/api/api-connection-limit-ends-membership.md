@@ -27,4 +27,4 @@ another call. After a disk loss, a device above the limit that waits for `Welcom
 **Rejected.** Closing an older connection with the same device ID. A device has one for each of its calls, so they would close each other
 without end, and the free slot may have gone to another device.
 
-**Tests.** `TestConnectionLimitLeavesRoomForAResumeOfEachMembership` and `awaited_resume_test.go`, in `internal/gateway` and in the simulation.
+**Tests.** `TestConnectionLimitLeavesRoomForAResumeOfEachMembership` and `awaited_resume_test.go` in `internal/gateway`, and `limits_overload_test.go` in the simulation.

@@ -17,4 +17,4 @@ with 57,344 members. So joins pay for it too: they stop once usage and reserve t
 **Its cost.** A server admits 49,152 users to a room instead of 65,536, whose joins and leaves alone would be the whole quota. A room that release 0.2 has filled further
 reserves for 49,152 of them, so that its creator can still ban, but its other moderators may be refused.
 
-**Tests.** `internal/core/quota_reserve_test.go`. `TestHonestServerStopsBelowItsQuota` now writes its joins for 30 users in turn, and expects the same limits.
+**Tests.** `internal/core/limits_test.go`. `TestHonestServerStopsBelowItsQuota` now writes its joins for 30 users in turn, and expects the same limits.

@@ -34,4 +34,4 @@ Binding a request to the leader's incarnation was rejected: it changes both SDKs
 That adds 38 bytes to the log, and a record if the request is refused. A compaction drops the values that the store has replaced or evicted. Release 0.2 ignores the field.
 The expected-failure test ran in the core's harness, which replays no mirror, so its replacement is in the simulation.
 
-**Tests.** `internal/gateway/stale_writes_test.go`, `internal/writeepoch`, `web/test/unit/services.test.ts`, and `write_epochs_test.go` in the core, the store and the simulation.
+**Tests.** `internal/gateway/stale_writes_test.go`, `internal/writeepoch`, `web/test/unit/services.test.ts`, `write_epochs_test.go` in the store, `requests_test.go` in the core and `moderation_test.go` in the simulation.

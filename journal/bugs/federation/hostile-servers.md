@@ -3,7 +3,7 @@ The first two sections are superseded by [failing closed](../../decisions/roster
 # What a hostile server can still do to a room
 
 The threat model lists three attacks, which were compared with the requirements. Each needs a malicious server of the directory, so no ordinary account can make one. Revoking that server
-stops each. Their tests are in `internal/core/resolution_known_issues_test.go`.
+stops each. Their tests are in `internal/core/known_issues_test.go`.
 
 ## Delaying a ban (K18)
 

@@ -20,4 +20,4 @@ While a room has several heads, each check of a rejoin with a revoked kick resol
 **Limit.** A lost entry needed [another fix](lost-join-misorders-a-rejoin.md).
 The rejoin is still ended by an earlier, reversed kick across a cut. Only dates order the two, and [a lagging clock would then spare a later kick](earlier-removal-ends-a-rejoin.md).
 
-**Tests.** `TestDecisionThatAPeerReturnsLateEndsARejoin` and `internal/core/late_exit_test.go`.
+**Tests.** `TestDecisionThatAPeerReturnsLateEndsARejoin` and `internal/core/admission_rejoin_test.go`.

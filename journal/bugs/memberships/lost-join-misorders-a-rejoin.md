@@ -12,4 +12,4 @@ Superseded by [the order of joins on the elapsed clock](../../decisions/roster/j
 
 **Open.** A client that returns no `rejoin_context` is still ordered by its `age_ms`, which a reload resets, and an earlier kick refuses it.
 
-**Tests.** `internal/core/rejoin_context_test.go`, `TestEarlierCallEndThatAPeerReturnsLateEndsNoRejoin`, `TestEarlierKickPreventsNoRejoinOfALostJoin` in the simulation, and `web/test/pages/reload.test.ts`.
+**Tests.** `internal/core/admission_rejoin_test.go`, `TestEarlierCallEndThatAPeerReturnsLateEndsNoRejoin`, `TestEarlierKickPreventsNoRejoinOfALostJoin` in the simulation, and `web/test/pages/reload.test.ts`.

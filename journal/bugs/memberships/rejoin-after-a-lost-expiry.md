@@ -15,4 +15,4 @@ A rejoin of which no record remains is dated by its `age_ms`, like a delayed fir
 
 **Limit.** A reload resets `age_ms`. So a page whose entry and leave are both lost with every copy counts as joining at its reload.
 
-**Tests.** `TestRejoinAfterALostExpiryIsOrderedByItsLeave` and `internal/core/lost_expiry_test.go`. On the real servers the device now ends with `CALL_ENDED`, and rejoins if the end preceded its join.
+**Tests.** `TestRejoinAfterALostExpiryIsOrderedByItsLeave` and `internal/core/admission_expiry_test.go`. On the real servers the device now ends with `CALL_ENDED`, and rejoins if the end preceded its join.

@@ -19,4 +19,4 @@ That costs two small records for each such user. Release 0.2 ignores both.
 
 **Limit.** A peer without a moderator is believed only for the 8 s, since it could otherwise block joins. A server that loses its peer before any summary has named the rest acts on the events that it has, like any that is cut off.
 
-**Tests.** `internal/core/reversed_admission_test.go` and `fetch_markers_test.go`.
+**Tests.** `internal/core/admission_partial_state_test.go` and `admission_partial_state_test.go`.

@@ -27,4 +27,4 @@ Any other ban, kick or removal of that user applies as before, also one from ano
 
 **Limit.** [Some concurrent joins, and some of other servers' users](slow-replay-enforces-a-lifted-ban.md), are still excluded after 5 s.
 
-**Tests.** `TestLateMirrorEnforcesOnlyTheOutcomeOfItsRecords` on real processes, `TestNodeThatReturnsLateEnforcesNoSupersededBan`, `TestLateReplayAppliesNothingBeforeItsLastRecord`, and those in `internal/core/replayed_decisions_test.go` and `replayed_joins_test.go`.
+**Tests.** `TestLateMirrorEnforcesOnlyTheOutcomeOfItsRecords` on real processes, `TestNodeThatReturnsLateEnforcesNoSupersededBan`, `TestLateReplayAppliesNothingBeforeItsLastRecord`, and those in `internal/core/admission_join_order_test.go` and `replayed_joins_test.go`.

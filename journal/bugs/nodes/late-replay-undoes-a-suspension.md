@@ -40,4 +40,4 @@ So no fix is possible for the first. In the second, the rules are the same, but 
 The same holds for two rules of release 0.2 on different branches.
 
 **Tests.** `TestRestoreKeepsASuspensionDespiteAReinstatementUnderAWrongClock` and `TestDecisionAfterAnAcceptedLossOutlastsTheLostOnes` on real processes, `TestReplayOfTwoConcurrentRulesUndoesNoSuspension`,
-`TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule`, `TestAccessHistoryMatchesTheCausalModel`, `TestReinstatementOfVersion02ReplacesOnlyDenialsThatItMayHaveKnown`, and those in `internal/core/lost_access_rules_test.go`.
+`TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule`, `TestAccessHistoryMatchesTheCausalModel`, `TestReinstatementOfVersion02ReplacesOnlyDenialsThatItMayHaveKnown`, and those in `internal/core/recovery_replay_test.go`.

@@ -24,4 +24,4 @@ A rejoin without any `Expiry`, as after a reload of the page, could also accept 
 **Cost.** An `Expiry` grows by 34 bytes for each parent, of which there is usually one, and a fired lease reads one row. One that an earlier release wrote has no parents, so every change of the state still counts for it.
 A user who was kicked and invited must join by hand, if the join that followed is lost with every copy.
 
-**Tests.** `internal/core/restored_expiry_test.go`, and `TestSeriesOfRejoinsUndoesNoRepeatedCallEnd`.
+**Tests.** `internal/core/admission_expiry_test.go`, and `TestSeriesOfRejoinsUndoesNoRepeatedCallEnd`.

@@ -16,4 +16,4 @@ A release without room lists ignores the request. An announcement follows it, wh
 **Cost.** Each start or failover dials every server of the directory once, and each of those scans its positions, about 10,000 a second. A room that either server has left differs for good, and is loaded after each start.
 After a loss, exports fail while a server that shares a room is unreachable and not revoked. After a lost disk they fail for about a second for each 50 rooms beyond 1,024. A room that only a peer has is unknown to its members until its turn, and the operator's history of an unknown room fails meanwhile.
 
-**Tests.** `resync_test.go` in `internal/core`.
+**Tests.** `recovery_replay_test.go` in `internal/core`.

@@ -35,4 +35,4 @@ was ever in, a peer now also serves what the dates allow beyond the limit. There
 **Refusal.** That omission was silent. Such a peer now names the streams that it ends only for a date. While a restored server lacks their next events, its exports and that room's history fail with the peer and the room.
 A stay that truly followed the exit, on a cut-off server, causes that too, and so can a hostile peer until it is revoked. It ends when another peer supplies the events, or a user joins the room again.
 
-**Tests.** `TestExportFailsWhilePeersWithholdStaysByDate`, `internal/core/read_limits_test.go`, `test/former_server_test.go` and `TestUnbanDoesNotExtendTheReadFilter`.
+**Tests.** `TestExportFailsWhilePeersWithholdStaysByDate`, `internal/core/replication_former_servers_test.go`, `test/recovery_test.go` and `TestUnbanDoesNotExtendTheReadFilter`.

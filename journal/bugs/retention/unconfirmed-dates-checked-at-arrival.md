@@ -28,4 +28,4 @@ keeps later stays for a period of running time. The copy that an erasure makes o
 If the error exceeds the missed time, [the last exchange with the origin](fetched-stay-predates-the-last-exchange.md) proves the date wrong.
 Taking the dates of the control parents as a lower bound was rejected by reasoning: any server's fast clock would then delay deletions, and an old room gains nothing.
 
-**Tests.** `TestPeerKeepsAStayThatRelease02DatedUnderAResetClock` and `TestServerWithoutPeersKeepsAStayFromARunWithAResetClock` on real processes, and those in `internal/core/late_stays_test.go`.
+**Tests.** `TestPeerKeepsAStayThatRelease02DatedUnderAResetClock` and `TestServerWithoutPeersKeepsAStayFromARunWithAResetClock` on real processes, and those in `internal/core/retention_test.go`.

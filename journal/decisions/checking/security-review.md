@@ -198,7 +198,7 @@ below fails when its fix is taken out.
 | Page tables kept 2.8% of the evicted bytes | They are paged too | `paged`: `TestEvictedArrayKeepsATenthOfAPercentInMemory` |
 | Each colluder had its own hard limit | One limit for the room | `TestHardLimitCoversAllOriginsAndARevocationDoublesIt` |
 | Snapshots, member lists and lists of changes grew with the graph | Each has a cap | `room`: `TestNoSnapshotIsNeededJustAboveItsSizeLimit`, `TestMemberListIsRefusedJustAboveItsLimit`, `TestChangesOfOneEventAreBoundedAndKeepLocalJoins` |
-| A load or a rebuild held the mutex | They run in the background | `background_load_test.go` |
+| A load or a rebuild held the mutex | They run in the background | `recovery_load_test.go` |
 | So did the resolution of a long fork | It is suspended between ticks | `TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents` |
 | New, by reading: merges of long branches could overflow the 28-bit index of state blocks | The graph stops at half of that | `TestFullGraphAttachesNothingAndStillAppliesBans`, with a small limit |
 | A split was permanent | Revoking the origin ends it | `TestRevocationEndsTheSplitOfARoom` |
@@ -345,7 +345,7 @@ A model that wrote none of the code reviewed the eleventh round. Each test faile
 
 - **Unauthorised events.** A ban of a user who never had the level is neither applied nor stored beyond the budgets. A demoted
   moderator's can be, until a review ends; see the [thirteenth round](#thirteenth-round).
-- **Mutations.** The tests of `retained_test.go` and `exclusions_test.go` caught seven of ten.
+- **Mutations.** The tests of `retained_test.go` and `moderation_exclusions_test.go` caught seven of ten.
   `TestBanAfterAGapIsForwardedOnceAndNotByItsOrigin` now catches two more. The filter of current cursors in `serveHistory` still survives.
 - **The replaced test.** The successor is fair. It keeps the three senders and the load, fills both budgets, and fails without the
   check of authority or of the quota. Its bound is looser by design: the quota instead of 1 MiB, with no body in memory.
@@ -358,7 +358,7 @@ A model that wrote none of the code reviewed the eleventh round. Each test faile
 A further model replaced the mechanism behind the four open authorisation findings; [timely-bans](../roster/timely-bans.md#proofs-instead-of-a-pending-state)
 has the options. Each test failed before the change. The fourteenth round checked it.
 
-| Finding | Test in `authority_test.go` |
+| Finding | Test in `moderation_authority_test.go` |
 | --- | --- |
 | P4: a ban waited if its authority was longer than a push carried, or arrived out of order | `TestBanAppliesWithAuthorityOfAnyLength` |
 | P4: a load kept 1 to 2 MiB of a peer's bans | `TestEveryBanDuringALoadAppliesAtItsEnd` |
@@ -369,8 +369,8 @@ has the options. Each test failed before the change. The fourteenth round checke
   false proofs. It also checks every intermediate state while the history is attached.
 - **Mutations.** The tests caught 11 of 18 at first, and five new tests catch the others. The filter in `serveHistory` is needed, or events
   beyond a mark could fill a page, and now has a test.
-- **Replaced tests.** `retained_test.go` became `exclusions_test.go`. Eleven tests of the deleted internals went: those of the pending state's
-  order and review, retained invites, the assumed join, the buffer of a load and forwarding. `proof_test.go` tests their subjects
+- **Replaced tests.** `retained_test.go` became `moderation_exclusions_test.go`. Eleven tests of the deleted internals went: those of the pending state's
+  order and review, retained invites, the assumed join, the buffer of a load and forwarding. `moderation_proofs_test.go` tests their subjects
   with proofs. A waiting promotion no longer authorises a ban unless a proof names it.
 - **A changed assertion.** `TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota` counts stored links and kept bans, since a ban after
   a gap no longer enters the log. Its quota is doubled, because unauthorised bans now count against their own origin.
@@ -426,7 +426,7 @@ Events now sign an [intent](../../../internal/graph/README.md#intents).
 Each range covers three runs at a load average above 30. A replay of 10,000 events took 0.27 to 0.30 s, against 0.21 s in earlier runs.
 
 - **Further cases.** Attacking the invariant showed that a concurrent kick passed as an unban, that stale power levels also lowered a
-  target, and that a target could lengthen the replay by an unneeded demotion of itself. `intent_test.go` has each.
+  target, and that a target could lengthen the replay by an unneeded demotion of itself. `moderation_authority_test.go` has each.
 - **Tests.** Five new tests fail under the former rules, where the target made the receiver replay 601 events instead of 2.
   Three mutations fail too: ignoring the direction, replaying unneeded events, and omitting a demotion's own demotion.
 - **A replaced test.** `TestStalePowerLevelsAuthorizeNoBan` replaces `TestBanUnderStalePowerLevelsEndsWhenTheyAreAttached`, which demanded the defect.

@@ -33,4 +33,4 @@ its [records are replayed](one-replay.md). The grace period counts from the majo
 - A majority that lost its first leader was over 10 s old at the second start, so one silent device muted its call for 5 s more. That wait now counts from the election.
 - A client lost 4 s on a cut-off node, which held its request for an election. A node that hears no majority now refuses at once.
 
-**Tests.** `internal/bench/simulation/bare_majority_test.go`.
+**Tests.** `internal/bench/simulation/nodes_quorum_test.go`.

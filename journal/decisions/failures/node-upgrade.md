@@ -29,4 +29,4 @@ After the migration a node of release 0.3 counts as lost. If one of the two upgr
 
 ## Tests
 
-`test/node_upgrade_test.go` builds release 0.3. `TestOldNodeIsRefusedByName` checks the messages.
+`test/releases_test.go` builds release 0.3. `TestOldNodeIsRefusedByName` checks the messages.

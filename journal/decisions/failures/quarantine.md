@@ -37,4 +37,4 @@ Creating or naming a room, and a join, change nobody else's admission. They are 
 
 ## Tests
 
-`quarantine_test.go` and `TestLostBranchSchedules` in the simulation, `TestDetachKeepsHeldRecordsAndQuarantinesOwnOnes` and `TestReturnedNodeRestoresTheCopyOfAPeer`.
+`recovery_orphans_test.go` and `TestLostBranchSchedules` in the simulation, `TestDetachKeepsHeldRecordsAndQuarantinesOwnOnes` and `TestReturnedNodeRestoresTheCopyOfAPeer`.

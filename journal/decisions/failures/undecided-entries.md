@@ -23,4 +23,4 @@ This replaced the rule that a room without an inherited roster is stale until it
 
 **Cost.** A room that has the expired entries of a lost server gets no early answers, so its first resume adopts it. This was not measured.
 
-**Tests.** `undecided_entries_test.go` in the simulation. Each of its tests fails without one part: the wait, the count, the stored silence, the edge's keeping, or the later removal.
+**Tests.** `failover_answers_test.go` in the simulation. Each of its tests fails without one part: the wait, the count, the stored silence, the edge's keeping, or the later removal.

@@ -21,7 +21,7 @@ The loss of the only copy of a removal is [a limit](../../../test/known-issues/s
 
 **Cost.** Other devices of that server do not list the member until the 8 s are over. The history has two entries of revision 0 if the first returns.
 
-**Tests.** `TestLostJoinSchedules`, and the other tests of `lost_joins_test.go`.
+**Tests.** `TestLostJoinSchedules`, and the other tests of `recovery_lost_events_test.go`.
 
 ## An earlier kick that returns late
 
@@ -42,4 +42,4 @@ since a device could invent a parent.
 **What remains.** A malicious home server keeps a banned user listed for 2 s more. Parents that arrive over 2 s after the kick still hide the member until they do: no server can tell them from invented ones, and P4 and P9 bound the wait.
 Backlogs of up to 2,000 events between the two, on links of 32 and 64 kB/s, did not reproduce that. A server of release 0.3 does not wait.
 
-**Tests.** `restored_join_order_test.go`. Without the change, 8 of its 12 orders hid the member.
+**Tests.** `admission_join_order_test.go`. Without the change, 8 of its 12 orders hid the member.

@@ -21,7 +21,7 @@ Four faults had one cause: the server took the order of arrival for the order of
 | May an expired membership rejoin? | An `Expiry` for each device and room: a digest of the events that ended the call, and the user's join event | It is compared at the resume and again at the rejoin. The first check covers released SDKs too. |
 | Was a membership ended without an event? | A `LocalTombstone` | A user outside the room can sign no event in it. |
 
-Both records are in the mirrored log. Every test in `simulation/decisions_test.go` but the one for earlier decisions failed with the
+Both records are in the mirrored log. Every test in `simulation/admission_rejoin_test.go` but the one for earlier decisions failed with the
 released join and leave code. A join pays three more point reads of absent keys; that cost was not measured alone.
 
 ## Options that lost, by argument
