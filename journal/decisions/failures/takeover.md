@@ -141,7 +141,9 @@ The differences are within the noise of the work itself. A late adoption breaks 
 **A takeover still costs what exists: about 200 µs for each shared room on this machine, and about three times that on the machines of `national`.** The floor of the design is the rooms that change, a few hundred.
 In the second run the loop had 85% of a core, and needed 13.6 s; that was before the early answers, the offers, the room lists, the window and the huge pages changed. The gap was 3.0 to 4.3 s, of which the election took 0.8 s and the core's start 0.8 s. No trace covers the rest.
 
-| Part of the loop's first 5.6 s in that run | Seconds |
+With them and the release's other changes, the third run adopted the rooms in **7.0 s**, the leader's own edge was overloaded for 4.5 s, and the gap was 1.8 to 3.8 s, after an election of 1.3 s. The benchmark declared that run void for its choice of another server's leader, so only the logs count.
+
+| Part of the loop's first 5.6 s in the second run | Seconds |
 | --- | --- |
 | Finalisations: first updates to the edges, answers to the peers, exclusions | 1.6 |
 | Peers' messages, nearly all summaries | 1.3 |
