@@ -27,6 +27,15 @@ func MayDistributeKeys(role pb.StageRole) bool {
 	return MaySend(role) || role == pb.StageRole_STAGE_ROLE_NEXT
 }
 
+// JoinCallLevelName names the room setting that closes the call.
+const JoinCallLevelName = "join_call_level"
+
+// IsClosing reports whether body sets that setting above 0. Servers state the age of such an event, as of a removal.
+func IsClosing(body *pb.Event) bool {
+	setting := body.GetRoomSetting()
+	return setting.GetName() == JoinCallLevelName && setting.GetLevel() > 0
+}
+
 // GetSubject returns the user whose personal data a call event is: the user of a grant, which may be "", or else the sender.
 func GetSubject(body *pb.Event) string {
 	if grant := body.GetCallGrant(); grant != nil {

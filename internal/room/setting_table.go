@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/sfuticket"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -24,7 +25,7 @@ var (
 	// SendLevel is the power level that sending needs. Any value but LevelOff gives the room a stage.
 	SendLevel = &Setting{Name: "send_level", Kind: SettingLevel, Default: LevelOff, IsCritical: true}
 	// JoinCallLevel is the power level that a member of the call needs.
-	JoinCallLevel = &Setting{Name: "join_call_level", Kind: SettingLevel, Default: LevelOff, IsCritical: true}
+	JoinCallLevel = &Setting{Name: event.JoinCallLevelName, Kind: SettingLevel, Default: LevelOff, IsCritical: true}
 
 	settingTable = []*Setting{
 		InviteLevel,

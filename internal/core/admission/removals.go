@@ -7,7 +7,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
-	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -28,12 +27,6 @@ func ComputeRemovalTime(age time.Duration, writtenAt, arrivedAt elapsed.Time) el
 // IsRemoval reports whether body can end a pending join, on any server.
 func IsRemoval(body *pb.Event) bool {
 	return body.GetCallRemoval() != nil || body.GetMember().GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && body.Intent != pb.Intent_INTENT_UNBAN
-}
-
-// IsClosing reports whether body sets join_call_level above 0. Servers state the age of such an event, as of a removal.
-func IsClosing(body *pb.Event) bool {
-	setting := body.GetRoomSetting()
-	return setting.GetName() == roomgraph.JoinCallLevel.Name && setting.GetLevel() > 0
 }
 
 // ClassifyRemoval returns the target and the reason of a control event that r does not have yet, or UNSPECIFIED if it has none.

@@ -103,7 +103,7 @@ func (m *Machine) markDelayedMemberships(r *Room, settled *pb.PendingRemoval) {
 }
 
 // IsRequestedAfter reports whether the device of a live membership is known to have asked to join after at.
-func (m *Machine) IsRequestedAfter(id event.MembershipID, at elapsed.Time) bool {
+func IsRequestedAfter(m *Machine, id event.MembershipID, at elapsed.Time) bool {
 	return m.memberships[id].requestTime.Earliest > at
 }
 

@@ -199,7 +199,7 @@ func (r *receiver) verifyEvents(signed []*pb.SignedEvent) ([]*event.Event, error
 func (r *receiver) convertRemovalTime(received *event.Event) elapsed.Time {
 	const maxAge = elapsed.Time(10 * 365 * 24 * time.Hour / time.Microsecond)
 	stated := elapsed.Time(received.Signed.RemovalElapsedUs)
-	if stated <= 0 || r.peerElapsedTime <= 0 || !admission.IsRemoval(received.Body) && !admission.IsClosing(received.Body) && received.Body.GetCallGrant() == nil {
+	if stated <= 0 || r.peerElapsedTime <= 0 || !admission.IsRemoval(received.Body) && !event.IsClosing(received.Body) && received.Body.GetCallGrant() == nil {
 		return 0
 	}
 	r.WaitForDowntime()

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -26,7 +26,7 @@ type closings struct {
 
 // observeEvent must be called after dateRemoval, and before a new control event is added to the graph.
 func (c *closings) observeEvent(added *event.Event) {
-	if admission.IsClosing(added.Body) {
+	if event.IsClosing(added.Body) {
 		c.unattached = append(c.unattached, added)
 	}
 }
@@ -67,7 +67,7 @@ func (c *closings) startTimeout(r *Room, o *replication.Origin) {
 func mayFollowClosing(r *Room, entry *roster.Entry, closing *event.Event) bool {
 	state, closedAt := r.GetState(), elapsed.Time(closing.Signed.RemovalElapsedUs)
 	return !state.HasAllEvents(entry.ControlParents) || state.PrecedesEntry(closing.ID, entry.ControlParents) ||
-		entry.Origin == r.Own.Entries && closedAt != 0 && r.table.Calls.IsRequestedAfter(entry.ID, closedAt)
+		entry.Origin == r.Own.Entries && closedAt != 0 && call.IsRequestedAfter(r.table.Calls, entry.ID, closedAt)
 }
 
 // isClosedBy accepts a nil closing. It uses the present levels, so a former moderator ends no membership.
