@@ -232,6 +232,7 @@ func (r *Room) continueEarlierRun() {
 func (r *Room) FinishRecovery() {
 	r.lacksOwnRenewal = true
 	r.table.Replication.AskFormerServers(r.Room)
+	r.table.Replication.ResumeBootstrappingPeers(r.Room)
 	if r.table.GetPublishedRoom == nil {
 		return
 	}

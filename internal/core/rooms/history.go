@@ -77,6 +77,9 @@ func (h roomHistory) IsSuspended(serverName string) bool {
 }
 
 func (h roomHistory) CheckBootstrap(userID string) (isWaiting bool, err error) {
+	if !h.table.Recovery.HasReplayed() {
+		return true, nil // The disk may lack an invite or a ban. FinishRecovery decides again.
+	}
 	// A moderator who admits a knocker through a lock invites its server user. Only that server has the admission.
 	if serverUserID := event.FormatServerUserID(event.GetServerName(userID)); h.GetState().GetMembership(serverUserID) == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
 		userID = serverUserID

@@ -66,3 +66,8 @@ On a shared 32-core AMD EPYC machine, with a load average of 17 to 47.
 The rotation figure includes decoding client frames, encoding and decoding peer messages, reports,
 garbage collection and checking every key. It excludes TLS, WebSocket framing and system calls. The
 restore figure uses in-memory disks and excludes the engine's work for each record.
+
+## A bootstrap before the replay
+
+The independent check found that a server that started from an old disk judged a peer's bootstrap by that disk. An invitee whose invite was mirrored got the final `NOT_INVITED`. Release 0.3 does the same.
+Such a request now waits for the replay, like a local join (`TestServerRefusesNoBootstrapBeforeItsReplay`). A room that the disk lacks altogether was not affected.
