@@ -68,6 +68,9 @@ func (e *Entry) WasListed() bool { return e.wasListed }
 // IsUnconfirmed reports whether the confirmations of the entry's origin leave it out.
 func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed || e.isSuspect }
 
+// IsPublished reports whether the last Change of the entry has added or updated it.
+func (e *Entry) IsPublished() bool { return e.isPublished }
+
 // IsWithheld reports whether the entry's origin has stated that it has left, by a checkpoint.
 func (e *Entry) IsWithheld() bool { return e.isWithheld }
 

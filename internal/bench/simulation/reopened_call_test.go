@@ -112,5 +112,8 @@ func TestClosingThatTheHomeServerDoesNotApplyHidesNoMemberForGood(t *testing.T) 
 		time.Sleep(limits.ConvergenceTimeout)
 		f.requireThroughout(limits.ConvergenceTimeout, f.verifyCall(chair, deputy, member))
 		f.requireSameMembership(member)
+		if count := deputy.countChanges(client.MemberRemoved, "member"); count != 0 {
+			f.Errorf("a device of the third server removed the member %d times, expected none (P6)", count)
+		}
 	})
 }

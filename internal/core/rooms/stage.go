@@ -87,8 +87,10 @@ func (s *Stage) observeChanges(changes []roomgraph.Change, isRebuilt bool) {
 
 // getExclusion is the stage's part of Room.GetExclusion.
 func (s *Stage) getExclusion(entry *roster.Entry) pb.LeaveReason {
+	// P6: only the home server can date a join, so another server's mark prevents a return but causes no removal.
+	isMarkInEffect := entry.Origin == s.room.Own.Entries || !entry.IsPublished()
 	switch policy := s.getPolicy(); {
-	case policy.Levels[entry.UserID] < policy.joinLevel || isClosedBy(s.room, entry.Closing, entry):
+	case policy.Levels[entry.UserID] < policy.joinLevel || isMarkInEffect && isClosedBy(s.room, entry.Closing, entry):
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	case policy.HasStage && !entry.Content.EnforcesStage && entry.Origin == s.room.Own.Entries:
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The device rejoins, and the refusal names its SDK.

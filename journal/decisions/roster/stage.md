@@ -88,7 +88,9 @@ I first marked only the server's own entries: the home server then ended the mem
 A review of the design found two faults, and tests confirmed both. A join on the cut-off server after the opening was ended too, so a closing is now dated like a removal, and the home server spares a later join.
 And another server hid for good a member that its home server had spared, so it now drops its marks once that server has renewed for 5 s.
 
-**What remains.** A third server on the joiner's side of the cut cannot date the join, and reports that member as ended for those 5 s. The marks are in memory, so a server that restarts before the leave can show the member once more.
+A review of the code found that the marks had made a third server end that spared member, which it had not done before in 5 of 5 runs. Another server's mark now applies only to an entry that is out of the published roster.
+
+**What remains.** A third server on the joiner's side of the cut cannot date the join. If it publishes its roster between the two events, it reports that member as ended for those 5 s; that was not run. The marks are in memory, so a server that restarts before the leave can show the member once more.
 So does a demotion and a promotion in a closed call, both during the cut. The last two were not run.
 
 **Tests.** `reopened_call_test.go`.
