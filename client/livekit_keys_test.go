@@ -124,10 +124,10 @@ func TestLiveKitKeysKeepThePromisesThroughJoinsAndLeaves(t *testing.T) {
 		t.Run(fmt.Sprintf("%d%% leaves", leavePercent), func(t *testing.T) {
 			runWithFederation(t, func(t *testing.T, f *testFederation) {
 				random := rand.New(rand.NewPCG(uint64(seed), 0))
-				sender, stayer := f.joinLiveKit(0, "sender", true), f.joinLiveKit(1, "stayer", false)
-				stayer.isSlow.Store(true)
-				defer stayer.isSlow.Store(false)
-				stop := streamFrames(t, sender, stayer)
+				sender, remainingDevice := f.joinLiveKit(0, "sender", true), f.joinLiveKit(1, "remaining", false)
+				remainingDevice.isSlow.Store(true)
+				defer remainingDevice.isSlow.Store(false)
+				stop := streamFrames(t, sender, remainingDevice)
 				joinedAt, leftAt := map[*liveKitDevice]time.Time{}, map[*liveKitDevice]time.Time{}
 				var present []*liveKitDevice
 				for index := range 30 + leavePercent {
@@ -163,7 +163,7 @@ func TestLiveKitKeysKeepThePromisesThroughJoinsAndLeaves(t *testing.T) {
 
 func TestLiveKitKeysStopASenderWhoseServerIsPaused(t *testing.T) {
 	runWithFederation(t, func(t *testing.T, f *testFederation) {
-		sender, stayer, leaver := f.joinLiveKit(0, "sender", true), f.joinLiveKit(1, "stayer", false), f.joinLiveKit(1, "leaver", false)
+		sender, remainingDevice, leaver := f.joinLiveKit(0, "sender", true), f.joinLiveKit(1, "remaining", false), f.joinLiveKit(1, "leaver", false)
 		host := f.network.GetHost(f.Servers[0].Name)
 		host.Pause()
 		requireValue(leaver.Leave(t.Context()))
@@ -180,8 +180,8 @@ func TestLiveKitKeysStopASenderWhoseServerIsPaused(t *testing.T) {
 		}
 		host.Resume()
 		time.Sleep(10 * time.Second)
-		if frame, isSent := sender.sendFrame(); !isSent || !stayer.canDecrypt(frame) || leaver.hasEverHeld(frame) {
-			t.Errorf("after the pause, isSent is %v, the stayer decrypts: %v, the leaver: %v", isSent, stayer.canDecrypt(frame), leaver.hasEverHeld(frame))
+		if frame, isSent := sender.sendFrame(); !isSent || !remainingDevice.canDecrypt(frame) || leaver.hasEverHeld(frame) {
+			t.Errorf("after the pause, isSent is %v, the remaining device decrypts: %v, the leaver: %v", isSent, remainingDevice.canDecrypt(frame), leaver.hasEverHeld(frame))
 		}
 	})
 }

@@ -22,7 +22,7 @@ func TestReportedAddressChangeLosesUnderASecondOfFrames(t *testing.T) {
 				options.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 					return f.network.GetHost(hostName.Load().(string)).Dial(ctx, network, address)
 				}
-				mover, stayer := f.joinWith(options, client.JoinOptions{IsSender: true}), f.joinSender(1, "stayer")
+				mover, remainingDevice := f.joinWith(options, client.JoinOptions{IsSender: true}), f.joinSender(1, "remaining")
 				speaker := f.joinWith(f.newOptions(1, "speaker"), client.JoinOptions{})
 				time.Sleep(delay)
 
@@ -33,8 +33,8 @@ func TestReportedAddressChangeLosesUnderASecondOfFrames(t *testing.T) {
 				// The new speaker's key can reach the mover only on a new connection.
 				changedAt, lastLoss := time.Now(), time.Duration(-1)
 				for ; time.Since(changedAt) < 16*time.Second; time.Sleep(20 * time.Millisecond) {
-					requireSuccess(passFrame(mover, stayer))
-					requireSuccess(passFrame(stayer, mover))
+					requireSuccess(passFrame(mover, remainingDevice))
+					requireSuccess(passFrame(remainingDevice, mover))
 					if passFrame(speaker, mover) != nil {
 						lastLoss = time.Since(changedAt)
 					}

@@ -297,7 +297,7 @@ func (f *oldFederation) requireWhole() {
 	north.expectFailure("suspended", "room", "create", "--as", "suspended")
 	for _, rooms := range f.rooms {
 		north.expectFailure("banned", "room", "join", rooms.publicID, "--as", "banned")
-		for _, user := range []string{"kicked", "stranger"} {
+		for _, user := range []string{"kicked", "nonmember"} {
 			north.expectFailure("invite", "room", "join", rooms.lockedID, "--as", user)
 		}
 		north.waitForOutput("@remote:south.test 50", "room", "show", rooms.lockedID, "--as", "owner")

@@ -39,12 +39,12 @@ func TestFailingSenderIsReportedOnceUntilItDecrypts(t *testing.T) {
 
 func TestLeaveDuringARosterResetIsPrinted(t *testing.T) {
 	var lines recordedLines
-	stayer, leaver := newLetterMember('a'), newLetterMember('b')
+	remainingDevice, leaver := newLetterMember('a'), newLetterMember('b')
 	changes := []client.RosterChange{
-		{Kind: client.MemberAdded, Member: stayer}, {Kind: client.MemberAdded, Member: leaver},
-		{Kind: client.RosterReset}, {Kind: client.MemberAdded, Member: stayer},
+		{Kind: client.MemberAdded, Member: remainingDevice}, {Kind: client.MemberAdded, Member: leaver},
+		{Kind: client.RosterReset}, {Kind: client.MemberAdded, Member: remainingDevice},
 	}
-	reportRosterChanges(slices.Values(changes), func() []client.Member { return []client.Member{stayer} }, lines.emit)
+	reportRosterChanges(slices.Values(changes), func() []client.Member { return []client.Member{remainingDevice} }, lines.emit)
 	lines.requireLines(t, "+ a (laptop)", "+ b (laptop)", "- b (laptop): no longer in the roster", "+ a (laptop)")
 }
 

@@ -20,14 +20,14 @@ func TestOnlyAModeratorInvites(t *testing.T) {
 	runModeratedRoom(t, func(r moderatedRoom) {
 		r.enterRoom("@member:a")
 		r.enterRoom("@stayed:a")
-		for _, targetID := range []string{"@stranger:a", "@stayed:a"} {
+		for _, targetID := range []string{"@nonmember:a", "@stayed:a"} {
 			_, err := r.changeMember("@member:a", targetID, requests.ActionInvite)
 			if expectErrorCode(t, err, pb.ErrorCode_ERROR_CODE_FORBIDDEN, "power level of a moderator"); strings.Contains(err.Error(), targetID) {
 				t.Errorf("the refusal %q depends on the target", err)
 			}
 		}
 		must(r.setLevel("@owner:a", "@member:a", 50))
-		must(r.changeMember("@member:a", "@stranger:a", requests.ActionInvite))
+		must(r.changeMember("@member:a", "@nonmember:a", requests.ActionInvite))
 	})
 }
 

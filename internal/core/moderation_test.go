@@ -83,9 +83,9 @@ func TestAnswersToANonModeratorRevealNoAttendance(t *testing.T) {
 				answer := fmt.Sprint(receipt.GetModeration().GetIsKnownUser(), err)
 				return strings.NewReplacer(user, "USER", r.roomID, "ROOM").Replace(answer)
 			}
-			for attendee, stranger := range map[string]string{"left": "absent", "GONE": "AWAY", "STAYED": "UNSEEN"} {
-				if actual, expected := describeAnswer(attendee), describeAnswer(stranger); actual != expected {
-					t.Errorf("%s of %s returned %q, and of a stranger %q", name, attendee, actual, expected)
+			for attendee, unknownUser := range map[string]string{"left": "absent", "GONE": "AWAY", "STAYED": "UNSEEN"} {
+				if actual, expected := describeAnswer(attendee), describeAnswer(unknownUser); actual != expected {
+					t.Errorf("%s of %s returned %q, and of an unknown user %q", name, attendee, actual, expected)
 				}
 			}
 		})

@@ -80,7 +80,7 @@ func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
 
 // appendDifference appends the delta from the version of own to the current one. The change log must reach back to
 // that version. All removals precede the confirmations, so that no confirmation covers a member that the device
-// wrongly believes to be present.
+// wrongly lists as present.
 func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirmations bool) {
 	if own.followsSummary() {
 		r.appendSummaryDifference(frame, own, needsAllConfirmations)

@@ -243,9 +243,9 @@ func (o *outbox) acknowledgeKeys(keyCount uint64, now clock.Time) {
 	}
 }
 
-// owesAcknowledgement reports whether the device must be asked for an acknowledgement, because a sender is waiting
+// needsAcknowledgement reports whether the device must be asked for an acknowledgement, because a sender is waiting
 // for it to switch keys.
-func (o *outbox) owesAcknowledgement() bool {
+func (o *outbox) needsAcknowledgement() bool {
 	oldest, urgent := o.getOldestKeys().sequence, o.room.reports.urgentSequence
 	return oldest != 0 && oldest <= urgent && o.askedSequence < urgent
 }
@@ -300,7 +300,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	own.inbox.appendDelivery(frame, own, now)
 
 	frame.NeedsAcknowledgement = s.needsConfirmations && len(own.written) > 0
-	if own.owesAcknowledgement() {
+	if own.needsAcknowledgement() {
 		askAt := own.askedAt.Add(r.getAskSpacing(now))
 		frame.NeedsAcknowledgement = frame.NeedsAcknowledgement || now >= askAt
 		if !frame.NeedsAcknowledgement {

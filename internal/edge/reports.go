@@ -98,7 +98,7 @@ func (r *room) awaitAcknowledgements(sender *member, bundle *pb.KeyRouteMessage,
 	if !bundle.CanDeferReport {
 		q.urgentSequence = q.sequence
 		for _, own := range r.outboxes {
-			if own.owesAcknowledgement() {
+			if own.needsAcknowledgement() {
 				own.writeBy(r.reserveBatchTime(now), budget.Update, now)
 			}
 		}

@@ -22,7 +22,7 @@ func (n *Network) propagateDirectory(current *directory.Directory, now clock.Tim
 	var candidates []*peer
 	for _, p := range n.peers {
 		isUnlinked := p.directoryErr == nil && p.getOpenSession() == nil && !p.isNeeded(now)
-		if isUnlinked && (isPeriodicProbeDue || p.isOwedDirectory && p.directoryVersion < current.GetVersion()) {
+		if isUnlinked && (isPeriodicProbeDue || p.needsDirectory && p.directoryVersion < current.GetVersion()) {
 			candidates = append(candidates, p)
 		}
 	}
@@ -33,7 +33,7 @@ func (n *Network) propagateDirectory(current *directory.Directory, now clock.Tim
 		return
 	}
 	p, ctx := candidates[rand.IntN(len(candidates))], n.ctx
-	p.isOwedDirectory = false
+	p.needsDirectory = false
 	n.goroutines.Go(func() {
 		if _, err := n.probeAddresses(ctx, &pb.LinkHello{PeerName: p.name}, dialInterval); err != nil {
 			n.options.Logger.Debug("directory probe failed", "peer", p.name, "error", err)

@@ -115,9 +115,9 @@ func (n *Network) readHello(c *connection, maxSize int64) error {
 	return n.checkDuplicateProof(c)
 }
 
-// isOwedDirectory reports whether the peer's directory is older than current, which lists its key.
+// needsDirectory reports whether the peer's directory is older than current, which lists its key.
 // The key may be retired or revoked: this is how its owner finds out.
-func (c *connection) isOwedDirectory(current *directory.Directory) bool {
+func (c *connection) needsDirectory(current *directory.Directory) bool {
 	keys := current.LookupKeys(c.peerHello.ServerName, event.ComputeKeyID(c.peerKey))
 	return c.peerDirectoryVersion < current.GetVersion() && slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return key.Equal(c.peerKey) })
 }
@@ -158,7 +158,7 @@ func (n *Network) runDialerHandshake(c *connection, hello *pb.LinkHello) error {
 	if answer.Refusal != "" {
 		return fmt.Errorf("server %q refused: %.500q", answer.ServerName, answer.Refusal)
 	}
-	if c.isOwedDirectory(announced) {
+	if c.needsDirectory(announced) {
 		if err := c.writeMessage(createDirectoryMessage(announced)); err != nil {
 			return err
 		}
@@ -191,7 +191,7 @@ func (n *Network) runAcceptorHandshake(ctx context.Context, c *connection) error
 	if refusal != nil {
 		answer.Refusal = formatReason(refusal)
 	}
-	if c.isOwedDirectory(current) {
+	if c.needsDirectory(current) {
 		answer.Directory, c.peerDirectoryVersion = current.Encode(), current.GetVersion()
 	}
 	if err := c.writeMessage(n.completeHello(c, answer, current)); err != nil || refusal != nil {

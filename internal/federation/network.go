@@ -267,7 +267,7 @@ func (n *Network) refreshPeers() *directory.Directory {
 	}
 	for _, p := range n.peers {
 		_, p.directoryErr = current.GetActiveServer(p.name)
-		p.isOwedDirectory = isChange
+		p.needsDirectory = isChange
 		if isChange {
 			p.direct.lastStartedAt = 0 // The change may have removed the cause of a failure.
 		}

@@ -240,10 +240,10 @@ func TestImpostorGetsNoLink(t *testing.T) {
 
 func TestSilentConnectionsDoNotBlockPeers(t *testing.T) {
 	runFederation(t, 2, func(t *testing.T, f *testFederation) {
-		f.SetConditions("stranger", "s00", memnet.Conditions{})
+		f.SetConditions("unlisted", "s00", memnet.Conditions{})
 		var sockets []net.Conn
 		for range maxHandshakeCount + 1 {
-			socket, err := f.GetHost("stranger").Dial(t.Context(), "tcp", "s00:1")
+			socket, err := f.GetHost("unlisted").Dial(t.Context(), "tcp", "s00:1")
 			if err != nil {
 				t.Fatal(err)
 			}

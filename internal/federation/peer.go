@@ -75,8 +75,8 @@ type peer struct {
 
 	// directoryVersion is the newest version that the peer is known to have.
 	directoryVersion uint64
-	// isOwedDirectory is set from a change of the directory until the peer is probed.
-	isOwedDirectory bool
+	// needsDirectory is set from a change of the directory until the peer is probed.
+	needsDirectory bool
 }
 
 // dialSchedule holds the overlapping dials of one peer on one kind of path.

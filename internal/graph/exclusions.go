@@ -62,7 +62,7 @@ func (g *Graph) ObserveEvent(observed *event.Event) {
 	}
 }
 
-// observeEvent follows the arrival of any event, stored or not. The origin of an exclusion owes its proof.
+// observeEvent follows the arrival of any event, stored or not. The origin of an exclusion must send its proof.
 func (t *exclusionTable) observeEvent(observed *event.Event) {
 	t.addExclusion(store.ProofSource{ServerName: observed.Stream.Origin}, observed)
 }

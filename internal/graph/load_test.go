@@ -67,7 +67,7 @@ func TestSnapshotOfALargeGraphIsWrittenOverSeveralTicks(t *testing.T) {
 	h, base := newControlHistory()
 	h.appendBranch("m", 6000, base)
 	for tip := h.events[len(h.events)-1].ID; len(h.events) < 6150; {
-		h.appendMember("@outsider:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, base, tip)
+		h.appendMember("@nonmember:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, base, tip)
 	}
 	g := o.openGraph(h.roomID)
 	o.addEvents(g, h.events...)

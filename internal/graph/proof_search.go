@@ -11,7 +11,7 @@ import (
 )
 
 // P3: a server that has attached an exclusion does not relay it. So while a graph is behind, the proofs that
-// an origin owes are also requested from the room's other servers, and count as relayed by those. The origin may be
+// an origin must send are also requested from the room's other servers, and count as relayed by those. The origin may be
 // unreachable, or may have left the room before this server entered it.
 
 // maxSearchedProofCount bounds the exclusions of one request.
@@ -58,9 +58,9 @@ func (s *proofSet) listUnprovenExclusions() (ids [][]byte) {
 	return ids
 }
 
-// isSearchResult reports whether link is an exclusion whose origin owes a proof, and that its sender has not rejected.
+// isSearchResult reports whether link is an exclusion whose origin must send a proof, and that its sender has not rejected.
 func (t *exclusionTable) isSearchResult(link *pb.ProofLink, linked *event.Event) bool {
-	owed := t.findSet(store.ProofSource{ServerName: linked.Stream.Origin})
-	return owed != nil && owed.search.dueAt != 0 && owed.findNode(linked.ID, true) != 0 &&
+	originSet := t.findSet(store.ProofSource{ServerName: linked.Stream.Origin})
+	return originSet != nil && originSet.search.dueAt != 0 && originSet.findNode(linked.ID, true) != 0 &&
 		len(link.AuthEventIds) > 0 && len(link.AuthEventIds[room.RoleSenderMembership]) > 0
 }

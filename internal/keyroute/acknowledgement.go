@@ -65,7 +65,7 @@ func (o *outlet) close() {
 	}
 }
 
-// inlet collects the acknowledgements that one connection owes. It is safe for concurrent use.
+// inlet collects the acknowledgements that one connection has yet to send. It is safe for concurrent use.
 type inlet struct {
 	send func(*pb.KeyEnvelope)
 

@@ -243,7 +243,7 @@ func (s *shard) reroutePart(routing *pass, p part) {
 	p.delivery.release()
 }
 
-// takeAwaitedPart reports false unless from owes the report that message has the ID of.
+// takeAwaitedPart reports false unless from has yet to send the report that message has the ID of.
 func (s *shard) takeAwaitedPart(from *Node, message *pb.KeyRouteMessage) (_ part, isAwaited bool) {
 	awaited := s.awaited[message.ReportId]
 	if awaited.node != from || !slices.Equal(awaited.message.MembershipId, message.MembershipId) {

@@ -30,7 +30,7 @@ func TestRandomFaultsLoseNoCommittedWrite(t *testing.T) {
 
 func injectRandomFaults(g *testGroup, random *rand.Rand) {
 	acknowledged, rowCount := make(chan string, 1<<16), 0
-	// Every node that believes that it leads writes.
+	// Every node whose own state is that of a leader writes.
 	writeFor := func(duration time.Duration) {
 		for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond) {
 			for _, m := range g.machines {

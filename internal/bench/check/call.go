@@ -25,7 +25,7 @@ type CallOptions struct {
 	ListWindows func(at time.Duration) []string
 	// FramesEnd, unless zero, is when frames stop. Only they show whether a sender is muted.
 	FramesEnd time.Duration
-	// HasMediaDelay is set if frames are held back. One that then takes over maxMediaDelay is not owed.
+	// HasMediaDelay is set if frames are held back. One that then takes over maxMediaDelay need not decrypt.
 	HasMediaDelay bool
 	// HasSummaries is set if a device may call RecordSummaryCount.
 	HasSummaries bool

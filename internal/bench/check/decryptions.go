@@ -22,12 +22,12 @@ func (d *Device) recordOutcome(now, arrivedAt time.Duration, canHold bool, frame
 	// A frame is dated by its sending, but nobody has to accept one from a sender that has been banned since.
 	isInTime := now < receiver.endedAt.load() && (now < sender.endedAt.load() || now < sender.banRequestedAt.load()) &&
 		(!c.options.HasMediaDelay || arrivedAt <= frame.SentAt+maxMediaDelay)
-	isOwed := isInTime && sender.isSettled(c.timeline, frame.SentAt) && c.isOwed(sender, receiver, frame.SentAt)
-	if isOwed && frame.SentAt < sender.speech.boundAt.load() {
+	isRequired := isInTime && sender.isSettled(c.timeline, frame.SentAt) && c.isRequired(sender, receiver, frame.SentAt)
+	if isRequired && frame.SentAt < sender.speech.boundAt.load() {
 		// A new sender's early frame must be held for unmuteLimit, and decrypts if its key has arrived by then.
-		isOwed = canHold && (outcome == Decrypted || now < arrivedAt+unmuteLimit-time.Millisecond || c.holdsKey(sender, receiver, frame))
+		isRequired = canHold && (outcome == Decrypted || now < arrivedAt+unmuteLimit-time.Millisecond || c.holdsKey(sender, receiver, frame))
 	}
-	if isOwed {
+	if isRequired {
 		d.counters.decryptabilityChecks.Add(1)
 	}
 	all, settled := &d.counters.frames, &d.counters.settledFrames
@@ -36,13 +36,13 @@ func (d *Device) recordOutcome(now, arrivedAt time.Duration, canHold bool, frame
 		if c.hasUnusableKey.Load() {
 			c.recordPairDecryption(now, sender, receiver, true)
 		}
-		c.countFrame(frame.SentAt, &all.decrypted, &settled.decrypted, isOwed)
+		c.countFrame(frame.SentAt, &all.decrypted, &settled.decrypted, isRequired)
 		return
 	case outcome != Undecryptable:
-	case isOwed && c.isCapped(sender, receiver, frame.SentAt):
+	case isRequired && c.isCapped(sender, receiver, frame.SentAt):
 		d.counters.cappedMissingKeys.Add(1)
-		isOwed = false
-	case isOwed:
+		isRequired = false
+	case isRequired:
 		c.violations.add(RuleFrameUndecryptable, now, receiver,
 			"%v could not decrypt the frame that %v sent at %v under key index %#x", receiver, sender, seconds(frame.SentAt), frame.KeyIndex)
 	case isInTime && c.isNewPair(sender, receiver, now) && c.holdsKey(sender, receiver, frame) && receiver.device.lastKeyAt.load() < frame.EncryptedAt:
@@ -52,7 +52,7 @@ func (d *Device) recordOutcome(now, arrivedAt time.Duration, canHold bool, frame
 		c.violations.add(RuleKeyUnusable, now, receiver,
 			"%v could not decrypt the frame that %v sent at %v, although it had received key index %#x", receiver, sender, seconds(frame.SentAt), frame.KeyIndex)
 	}
-	c.countFrame(frame.SentAt, &all.undecryptable, &settled.undecryptable, isOwed)
+	c.countFrame(frame.SentAt, &all.undecryptable, &settled.undecryptable, isRequired)
 }
 
 // isNewPair reports whether the later join of two current members is too recent, and their path has been too

@@ -52,7 +52,7 @@ func (c *Call) measureDisagreement(m *membership, holder, other *roomServer, now
 	if !isLeave(absence.removalReason) && isHomeConnected {
 		since = max(presence.firstAddedAt, since-catchUpAllowance)
 	}
-	// A server owes nothing for a heal from before it entered the room.
+	// A server is not measured for a heal from before it entered the room.
 	c.extendConvergence(holder, other, interval{max(since, holder.enteredAt, other.enteredAt), now}, now)
 }
 

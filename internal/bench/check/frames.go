@@ -43,8 +43,8 @@ func (c *Call) countFrame(at time.Duration, all, settled *atomic.Int64, isSettle
 	}
 }
 
-// isOwed reports whether P5 entitles the receiver to a settled sender's frames.
-func (c *Call) isOwed(sender, receiver *membership, at time.Duration) bool {
+// isRequired reports whether P5 entitles the receiver to a settled sender's frames.
+func (c *Call) isRequired(sender, receiver *membership, at time.Duration) bool {
 	return receiver != sender && receiver.isSettled(c.timeline, at) &&
 		c.timeline.getPath(sender.home, receiver.home).settled.contains(at)
 }
@@ -81,14 +81,14 @@ func (d *Device) RecordFrameSent(frame Frame) {
 	used.stoppedAt = max(used.stoppedAt, now)
 	used.addUse(stepUse{rank, frame.EncryptedAt, now})
 
-	var owedCount int64
+	var requiredCount int64
 	if sender.isBound(c.timeline, now) {
 		for _, member := range c.listSettledMembers(now) {
 			index, path := int(member.index), c.timeline.getPath(sender.home, int(member.home))
 			if index == sender.index || !path.settled.contains(now) {
 				continue
 			}
-			owedCount++
+			requiredCount++
 			switch {
 			case used.holders.get(index).received.derives(rank):
 			case path.capped.contains(now):
@@ -100,11 +100,11 @@ func (d *Device) RecordFrameSent(frame Frame) {
 			}
 		}
 	}
-	d.counters.decryptabilityChecks.Add(owedCount)
+	d.counters.decryptabilityChecks.Add(requiredCount)
 	if c.nodeLosses.contains(now) {
-		d.counters.nodeLossChecks.Add(owedCount)
+		d.counters.nodeLossChecks.Add(requiredCount)
 	}
-	c.countFrame(now, &d.counters.frames.sent, &d.counters.settledFrames.sent, owedCount > 0)
+	c.countFrame(now, &d.counters.frames.sent, &d.counters.settledFrames.sent, requiredCount > 0)
 }
 
 func (g *generation) addUse(frame stepUse) {
@@ -129,27 +129,27 @@ func (d *Device) RecordFrameWithheld(now time.Duration) {
 	}
 	c.unlockKeys(sender, keys)
 
-	var owed, owedAcrossCap *membership
+	var entitled, entitledAcrossCap *membership
 	if sender.isBound(c.timeline, now) {
 		for _, receiver := range c.listMembers() {
-			if !c.isOwed(sender, receiver, now) {
+			if !c.isRequired(sender, receiver, now) {
 				continue
 			}
 			if !c.isCapped(sender, receiver, now) {
-				owed = receiver
+				entitled = receiver
 				break
 			}
-			owedAcrossCap = receiver
+			entitledAcrossCap = receiver
 		}
 	}
 	switch {
-	case owed != nil:
+	case entitled != nil:
 		d.counters.decryptabilityChecks.Add(1)
-		c.violations.add(RuleFrameWithheld, now, sender, "%v withheld a frame that it owed to %v", sender, owed)
-	case owedAcrossCap != nil:
+		c.violations.add(RuleFrameWithheld, now, sender, "%v withheld a frame that it owed to %v", sender, entitled)
+	case entitledAcrossCap != nil:
 		d.counters.cappedMissingKeys.Add(1)
 	}
-	c.countFrame(now, &d.counters.frames.withheld, &d.counters.settledFrames.withheld, owed != nil)
+	c.countFrame(now, &d.counters.frames.withheld, &d.counters.settledFrames.withheld, entitled != nil)
 }
 
 // RecordLockoutAttempt records an attempt, with the keys of the holder, that is not counted as a frame: a

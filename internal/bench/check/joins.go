@@ -24,8 +24,8 @@ type joinProgress struct {
 	// outbound is the peers' ability to decrypt the joiner, and inbound the reverse.
 	outbound, inbound joinDirection
 	excludedPairCount int64
-	// owedCompletedAt is the last time at which a pair was open of which P8 exempted neither device.
-	owedCompletedAt time.Duration
+	// requiredCompletedAt is the last time at which a pair was open of which P8 exempted neither device.
+	requiredCompletedAt time.Duration
 }
 
 type joinDirection struct {
@@ -47,8 +47,8 @@ func (p *joinProgress) completePair(direction *joinDirection, joiner, peer *memb
 	direction.serverTimes.addCompletion(peer.home, at)
 	// A pair is late only if its servers were settled at some time since its deadline.
 	settled := &joiner.device.call.timeline.getPath(joiner.home, peer.home).settled
-	if _, isOwed := settled.findFirst(joiner.device.startedAt+decryptabilityLimit, at+1); isOwed {
-		p.owedCompletedAt = max(p.owedCompletedAt, min(joiner.device.findLastOwedTime(at), peer.device.findLastOwedTime(at)))
+	if _, isRequired := settled.findFirst(joiner.device.startedAt+decryptabilityLimit, at+1); isRequired {
+		p.requiredCompletedAt = max(p.requiredCompletedAt, min(joiner.device.findLastRequiredTime(at), peer.device.findLastRequiredTime(at)))
 	}
 }
 
@@ -154,7 +154,7 @@ func (c *Call) closePairs(joiner *membership, progress *joinProgress, end time.D
 			progress.completePair(direction, joiner, peer, peerEndedAt)
 		default:
 			isComplete = false
-			if joiner.isSettled(c.timeline, end-1) && c.isOwed(joiner, peer, end-1) && !c.isCapped(joiner, peer, end-1) {
+			if joiner.isSettled(c.timeline, end-1) && c.isRequired(joiner, peer, end-1) && !c.isCapped(joiner, peer, end-1) {
 				overduePeer = peer
 			}
 		}
@@ -190,7 +190,7 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 	roster := max(progress.selfListedAt, progress.rosterAt) - start
 	outbound := max(progress.selfListedAt, progress.outbound.completedAt) - start
 	inbound := max(progress.selfListedAt, progress.inbound.completedAt) - start
-	owedCompletedAt := max(progress.selfListedAt, progress.owedCompletedAt)
+	requiredCompletedAt := max(progress.selfListedAt, progress.requiredCompletedAt)
 	trace := JoinTrace{
 		Server: joiner.home, ScheduledAt: start, Requested: joiner.requestedAt - start, Roster: roster,
 		KeysReceived: progress.inbound.serverTimes.buildTrace(start), OwnKeyDelivered: progress.outbound.serverTimes.buildTrace(start),
@@ -203,7 +203,7 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 	switch {
 	case isComplete:
 		sample.completedAt = start + max(outbound, inbound)
-		c.checkJoinDuringNodeLoss(joiner, owedCompletedAt)
+		c.checkJoinDuringNodeLoss(joiner, requiredCompletedAt)
 	case progress.isRefused.Load(): // RecordJoinRefusal has judged it.
 	case !hasRoster:
 		joiner.device.checkMissingRoster(joiner, start, end, joiner.endedAt.load() == never)

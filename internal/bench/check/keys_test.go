@@ -167,7 +167,7 @@ func TestDecryptability(t *testing.T) {
 		},
 		{name: "withheld frame", script: withhold, allowed: 10, forbidden: 10.001, expected: []Rule{RuleFrameWithheld}},
 		{
-			name: "withheld frame that nobody is owed", faults: []Fault{newFault(Partition, 20, 40, 0)},
+			name: "withheld frame to which nobody is entitled", faults: []Fault{newFault(Partition, 20, 40, 0)},
 			script: withhold, allowed: 49.999, forbidden: 50, expected: []Rule{RuleFrameWithheld},
 		},
 		{

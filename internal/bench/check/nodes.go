@@ -148,8 +148,8 @@ func (d *Device) RecordNodeLoss(now, lostAt time.Duration) {
 	})
 }
 
-// findLastOwedTime returns at, or the time of the node loss for which P8 exempts the device then.
-func (d *Device) findLastOwedTime(at time.Duration) time.Duration {
+// findLastRequiredTime returns at, or the time of the node loss for which P8 exempts the device then.
+func (d *Device) findLastRequiredTime(at time.Duration) time.Duration {
 	lostAt := d.nodeLostAt.load()
 	if lostAt <= at && at <= lostAt+catchUpAllowance {
 		return lostAt

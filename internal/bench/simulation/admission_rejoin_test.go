@@ -304,7 +304,7 @@ func TestDeviceLearnsWhyItIsDenied(t *testing.T) {
 		}
 		notInvited := client.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_NOT_INVITED}
 		for joiner, expected := range map[*client.Client]client.Denial{
-			f.newClient(serverB, "banned"): ban, f.newClient(serverA, "kicked"): notInvited, f.newClient(serverC, "stranger"): notInvited,
+			f.newClient(serverB, "banned"): ban, f.newClient(serverA, "kicked"): notInvited, f.newClient(serverC, "nonmember"): notInvited,
 		} {
 			_, err := joiner.Join(f.Context(), f.roomID, client.JoinOptions{})
 			if refusal, _ := errors.AsType[*client.ServerError](err); refusal == nil || refusal.Denial != expected {

@@ -51,13 +51,13 @@ func (f *fixture) revokeServerC() *directory.Directory {
 func TestLeaderWithoutQuorumGivesNoFinalAnswer(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		ctx, admin := f.Context(), newNodeAdmin(f.nodes[0])
-		creator, stranger := f.newRoomClient(serverA, creatorName), f.newRoomClient(serverA, "stranger")
-		userID, revoking := "@stranger:"+f.Servers[serverA].Name, f.revokeServerC()
+		creator, nonMember := f.newRoomClient(serverA, creatorName), f.newRoomClient(serverA, "nonmember")
+		userID, revoking := "@nonmember:"+f.Servers[serverA].Name, f.revokeServerC()
 		f.cutFromNodes(f.nodes[0])
 		var requests sync.WaitGroup
 		for name, send := range map[string]func() (any, error){
-			"GetRoom":        func() (any, error) { return stranger.GetRoom(ctx, &pb.GetRoomRequest{RoomId: f.roomID}) },
-			"CompareRosters": func() (any, error) { return stranger.CompareRosters(ctx, &pb.CompareRostersRequest{RoomId: f.roomID}) },
+			"GetRoom":        func() (any, error) { return nonMember.GetRoom(ctx, &pb.GetRoomRequest{RoomId: f.roomID}) },
+			"CompareRosters": func() (any, error) { return nonMember.CompareRosters(ctx, &pb.CompareRostersRequest{RoomId: f.roomID}) },
 			"UnbanUser": func() (any, error) {
 				return creator.UnbanUser(ctx, &pb.UnbanUserRequest{RoomId: f.roomID, UserId: userID})
 			},

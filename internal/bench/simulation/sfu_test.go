@@ -107,13 +107,13 @@ func TestWatchHasUpdatesOnlyOnRequest(t *testing.T) {
 func TestExpiredMemberIsUnknownUntilItIsExcluded(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {
 		s := f.startSFU()
-		banned, stayer := f.join(serverB, "banned"), f.join(serverB, "stayer")
+		banned, remainingDevice := f.join(serverB, "banned"), f.join(serverB, "remaining")
 		f.join(serverA, "a")
-		expectStatuses := func(expectedOfBanned, expectedOfStayer sfu.Status) {
+		expectStatuses := func(expectedOfBanned, expectedOfRemaining sfu.Status) {
 			f.Helper()
-			states := s.monitor.GetStates(f.Context(), f.roomID, []sfu.MembershipID{banned.GetMembershipID(), stayer.GetMembershipID()})
-			if states[0].Status != expectedOfBanned || states[1].Status != expectedOfStayer {
-				f.Errorf("the states are %+v, expected %v and %v", states, expectedOfBanned, expectedOfStayer)
+			states := s.monitor.GetStates(f.Context(), f.roomID, []sfu.MembershipID{banned.GetMembershipID(), remainingDevice.GetMembershipID()})
+			if states[0].Status != expectedOfBanned || states[1].Status != expectedOfRemaining {
+				f.Errorf("the states are %+v, expected %v and %v", states, expectedOfBanned, expectedOfRemaining)
 			}
 		}
 		time.Sleep(time.Second)

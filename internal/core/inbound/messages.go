@@ -174,7 +174,7 @@ func (r *receiver) decodeWatermarks(encoded []*pb.StreamMark) (map[string][]stre
 func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
 	watermarks, err := r.decodeWatermarks(summary.Marks)
 	if errors.Is(err, stream.ErrTooManyStreams) {
-		// An honest server can exceed the limit with the leaves that it owes. Its members in this room
+		// An honest server can exceed the limit with the leaves that it must sign. Its members in this room
 		// then expire, and the link goes on serving the other rooms.
 		return r.addInput(Refusal{})
 	}

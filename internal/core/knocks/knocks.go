@@ -203,7 +203,7 @@ func (w *WaitingRoom) Expire(now clock.Time) {
 // HasOwnKnocks reports whether a local user waits.
 func (w *WaitingRoom) HasOwnKnocks() bool { return len(w.own) > 0 }
 
-// IsEmpty reports whether w has no knock, and owes no update.
+// IsEmpty reports whether w has no knock, and no update to send.
 func (w *WaitingRoom) IsEmpty() bool { return len(w.own)+len(w.copies)+len(w.recipients) == 0 }
 
 // SetRecipients replaces the servers that are sent the local knocks, and returns the difference.

@@ -97,7 +97,7 @@ func TestEntryFailsOnceEveryServerIsAbsent(t *testing.T) {
 	s.expectLines("bootstrap of [first]: no server of the federation is in room " + roomID)
 }
 
-func TestOutsiderIsSentNoEventAndLeavesNoWatermarks(t *testing.T) {
+func TestNonMemberIsSentNoEventAndLeavesNoWatermarks(t *testing.T) {
 	s := newTranscript(t, "a")
 	s.commitEvent(1)
 	s.joinError = errors.New("the room is invite-only")

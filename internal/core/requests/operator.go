@@ -95,7 +95,7 @@ func (s OperatorRequests) resolveLocalMember(r *Room, typedID, deviceID string) 
 	return result, s.checkAccessTarget(result.UserIds[0], &pb.SetAccessRequest{DeviceId: deviceID, IsDenied: true})
 }
 
-// HiddenMembers has, for each server of a room, the user of each entry that has left the roster for want of renewals.
+// HiddenMembers has, for each server of a room, the user of each entry that has left the roster because its renewals have stopped.
 type HiddenMembers map[string][]string
 
 // ListHiddenMembers also resolves typedID, which may be empty, among the users who have an entry.

@@ -149,7 +149,7 @@ type Mirror struct {
 	// mirroredCounts has how many records of this run each peer has acknowledged, with the whole log before them.
 	mirroredCounts map[string]uint64
 	waiters        []waiter
-	// silentSince has since when each mirror has owed an answer, if it or this server may be changing its leader.
+	// silentSince has since when each mirror's answer has been outstanding, if it or this server may be changing its leader.
 	silentSince map[string]clock.Time
 	// isDiskVerified is set if the store is known to be no old copy.
 	isDiskVerified bool

@@ -82,7 +82,7 @@ func (m *Mirror) notifyWaiters() error {
 	return nil
 }
 
-// startSilence records that s owes an answer from now on, if either end may fail over. The caller must hold m.mutex.
+// startSilence records that an answer of s is outstanding from now on, if either end may fail over. The caller must hold m.mutex.
 func (m *Mirror) startSilence(s *session, now clock.Time) {
 	if _, isSilent := m.silentSince[s.name]; !isSilent && s.hasOtherNodes && m.isReachable(s.name) && slices.Contains(m.targets, s.name) {
 		m.silentSince[s.name] = now

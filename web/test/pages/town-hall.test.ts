@@ -144,8 +144,8 @@ test("a chair runs a town hall for guests on phones", async (context) => {
   await pressVisible(chair, "Lock room");
   for (const member of [ana, cyril, carol]) await member.getByRole("banner").getByText("Locked").waitFor();
   const latecomer = await visitors.enterAsGuest(link, "Dana Late");
-  for (const outsider of [latecomer, benAgain])
-    await outsider.getByRole("alert").getByText("This room is locked").waitFor();
+  for (const nonMember of [latecomer, benAgain])
+    await nonMember.getByRole("alert").getByText("This room is locked").waitFor();
   await chair.getByText("5 in the call").waitFor();
 
   // The hall is ended, and its attendance is exported with names.
