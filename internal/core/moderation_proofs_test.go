@@ -13,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/graph/graphtest"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
@@ -133,7 +134,7 @@ func TestProofAnswersSkipAttachedEventsAndCoverEveryRequestedOne(t *testing.T) {
 		const removalCount = 4 * replication.MaxPageSize / largeRemovalSize
 		inspectRoom(c, roomID, func(r *rooms.Room) bool {
 			for index := range removalCount {
-				must(r.CommitEvent(newDistinctRemoval("@u:c", index)))
+				must(r.CommitEvent(graphtest.NewDistinctRemoval("@u:c", index)))
 			}
 			return true
 		})
@@ -142,7 +143,7 @@ func TestProofAnswersSkipAttachedEventsAndCoverEveryRequestedOne(t *testing.T) {
 		}
 		inspectRoom(c, roomID, func(r *rooms.Room) bool { // The push proves only the first, so server b sends another request.
 			for index := range 2 {
-				must(r.CommitEvent(newDistinctRemoval("@u:c", removalCount+index)))
+				must(r.CommitEvent(graphtest.NewDistinctRemoval("@u:c", removalCount+index)))
 			}
 			return true
 		})

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -27,63 +26,15 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/graph/graphtest"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 	"github.com/rollcall/rollcall/internal/store"
-	"github.com/rollcall/rollcall/internal/stream"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-// controlHistory is the unsigned control events of a public room.
-type controlHistory struct {
-	roomID string
-	events []*event.Event
-}
-
-func newControlHistoryOf(creator string) (*controlHistory, event.ID) {
-	h := &controlHistory{}
-	head := h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: event.RoomVersion}}})
-	head = h.appendMember(creator, creator, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
-	return h, h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC}}}, head)
-}
-
-func (h *controlHistory) appendEvent(body *pb.Event, parents ...event.ID) event.ID {
-	body.RoomId, body.Origin = h.roomID, event.GetServerName(body.Sender)
-	body.Incarnation, body.Sequence, body.CreatedAtMs = make([]byte, len(event.Incarnation{})), uint64(len(h.events)+1), int64(len(h.events))
-	for _, parent := range parents {
-		body.ControlParents = append(body.ControlParents, parent[:])
-	}
-	appended := must(event.Decode(&pb.SignedEvent{Body: wire.Encode(body)}))
-	h.roomID, h.events = appended.RoomID, append(h.events, appended)
-	return appended.ID
-}
-
-func (h *controlHistory) appendMember(sender, target string, membership pb.RoomMembership, parents ...event.ID) event.ID {
-	return h.appendEvent(event.NewMemberBody(sender, target, membership, ""), parents...)
-}
-
-// storeEvents writes the history as an active room.
-func (h *controlHistory) storeEvents(opened *store.Store) {
-	writes, hash := opened.NewBatch(), store.HashRoomID(h.roomID)
-	for _, stored := range h.events {
-		writes.PutEvent(hash, stored)
-		writes.PutPosition(hash, &stream.Position{Stream: stored.Stream})
-	}
-	writes.SetRoomActive(h.roomID, true)
-	must(0, opened.Apply(writes))
-}
-
-// newDistinctRemoval returns a largest removal that replaces none with another index.
-func newDistinctRemoval(sender string, index int) *pb.Event {
-	removal, random := &pb.CallRemoval{UserId: fmt.Sprintf("@user%d:a", index)}, rand.New(rand.NewPCG(uint64(index), 0))
-	for range limits.MaxCallSize {
-		removal.MembershipPrefixes = append(removal.MembershipPrefixes, random.Uint64())
-	}
-	return &pb.Event{Sender: sender, Content: &pb.Event_CallRemoval{CallRemoval: removal}}
-}
 
 // loadEngine returns the Engine of server a, which has no peers and does not run.
 func loadEngine(opened *store.Store, tuning *graph.Tuning) *Engine {
@@ -112,9 +63,9 @@ func TestStartStopsWithTheErrorOfAFullPageFile(t *testing.T) {
 	loaded := loadEngine(opened, tuning)
 	for roomIndex := range 100 {
 		creator := fmt.Sprintf("@creator%d:a", roomIndex)
-		h, head := newControlHistoryOf(creator)
-		h.appendEvent(newDistinctRemoval(creator, 0), head)
-		h.storeEvents(opened)
+		h, head := graphtest.NewHistory(creator)
+		h.AppendEvent(graphtest.NewDistinctRemoval(creator, 0), head)
+		h.StoreEvents(opened)
 	}
 	loaded.rooms.Deferred.SetRooms(must(preload.ListRooms(opened)))
 	const maxLoadedCount = 75 // The two write queues hold the pages of 70 rooms.
@@ -132,17 +83,17 @@ func BenchmarkRestart(b *testing.B) {
 		name                  string
 		roomCount, eventCount int
 		newBody               func(string, int) *pb.Event
-	}{{"small rooms", 10_000, 10, newJoin}, {"quota of removals", 1, 830, newDistinctRemoval}} {
+	}{{"small rooms", 10_000, 10, newJoin}, {"quota of removals", 1, 830, graphtest.NewDistinctRemoval}} {
 		b.Run(shape.name, func(b *testing.B) {
 			opened := must(store.Open(store.Options{Directory: b.TempDir()}))
 			defer opened.Close()
 			for roomIndex := range shape.roomCount {
 				creator := fmt.Sprintf("@creator%d:a", roomIndex)
-				h, head := newControlHistoryOf(creator)
+				h, head := graphtest.NewHistory(creator)
 				for index := range shape.eventCount {
-					head = h.appendEvent(shape.newBody(creator, index), head)
+					head = h.AppendEvent(shape.newBody(creator, index), head)
 				}
-				h.storeEvents(opened)
+				h.StoreEvents(opened)
 			}
 			var loaded *Engine
 			var longestWait time.Duration
@@ -515,20 +466,20 @@ func TestEventThatALoadAttachesIsListedAndIndexed(t *testing.T) {
 	const creator, member = "@creator:b", "@member:a"
 	opened := must(store.Open(store.Options{Directory: "data", FS: vfs.NewMem()}))
 	defer opened.Close()
-	h, head := newControlHistoryOf(creator)
-	head = h.appendMember(member, member, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
-	h.storeEvents(opened)
-	hash, writes := store.HashRoomID(h.roomID), opened.NewBatch()
+	h, head := graphtest.NewHistory(creator)
+	head = h.AppendMember(member, member, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+	h.StoreEvents(opened)
+	hash, writes := store.HashRoomID(h.RoomID), opened.NewBatch()
 	writes.SetRoomJoined(member, hash, true)
 	must(0, opened.Apply(writes))
-	parent := h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_Name{Name: &pb.RoomName{Name: "Plan"}}}, head)
-	parentEvent := h.events[len(h.events)-1]
-	h.events = nil // The next events begin their streams again.
-	rejected := h.appendMember("@nonmember:c", creator, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, parent)
-	waiting := h.events[:1:1]
-	h.events = nil
-	ban := h.appendMember(creator, member, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, rejected)
-	waiting = append(waiting, h.events...)
+	parent := h.AppendEvent(&pb.Event{Sender: creator, Content: &pb.Event_Name{Name: &pb.RoomName{Name: "Plan"}}}, head)
+	parentEvent := h.Events[len(h.Events)-1]
+	h.Events = nil // The next events begin their streams again.
+	rejected := h.AppendMember("@nonmember:c", creator, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, parent)
+	waiting := h.Events[:1:1]
+	h.Events = nil
+	ban := h.AppendMember(creator, member, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, rejected)
+	waiting = append(waiting, h.Events...)
 
 	var firstNumber uint64
 	runEngine := func(change func(*Engine)) {
@@ -539,7 +490,7 @@ func TestEventThatALoadAttachesIsListedAndIndexed(t *testing.T) {
 	runEngine(func(e *Engine) {
 		firstNumber = e.rooms.EventIndex.Start()
 		for _, stored := range waiting {
-			e.rooms.Loaded[h.roomID].ApplyEvent(stored, graph.FromPeer)
+			e.rooms.Loaded[h.RoomID].ApplyEvent(stored, graph.FromPeer)
 		}
 	})
 	if marked := must(store.ListUnattached(opened, hash)); len(marked) != len(waiting) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph/graphtest"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -165,13 +166,13 @@ func TestStoredRoomOfVersion1IsRefusedAndKeepsItsEvents(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {
 		a, ctx := f.servers["a"], context.Background()
 		otherRoomID, devices := f.startCall(abc[:1])
-		h := &controlHistory{}
-		head := h.appendEvent(&pb.Event{Sender: "@owner:a", Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: 1}}})
-		h.appendEvent(newEntryEvent("@owner:a"), h.appendMember("@owner:a", "@owner:a", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head))
+		h := &graphtest.History{}
+		head := h.AppendEvent(&pb.Event{Sender: "@owner:a", Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: 1}}})
+		h.AppendEvent(newEntryEvent("@owner:a"), h.AppendMember("@owner:a", "@owner:a", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head))
 		opened := a.engine.options.Store
-		h.storeEvents(opened)
+		h.StoreEvents(opened)
 		writes := opened.NewBatch()
-		writes.PutLiveEntry(store.HashRoomID(h.roomID), h.events[2])
+		writes.PutLiveEntry(store.HashRoomID(h.RoomID), h.Events[2])
 		must(0, opened.Apply(writes))
 		must(0, opened.Sync())
 
@@ -180,15 +181,15 @@ func TestStoredRoomOfVersion1IsRefusedAndKeepsItsEvents(t *testing.T) {
 		devices[0].connect(true)
 		time.Sleep(10 * time.Second)
 		f.expectRoster(otherRoomID, abc[:1], "@u:a")
-		_, joinErr := a.engine.JoinRoom(ctx, h.roomID, "@u:a")
-		_, readErr := a.engine.GetRoom(ctx, h.roomID, "@owner:a")
+		_, joinErr := a.engine.JoinRoom(ctx, h.RoomID, "@u:a")
+		_, readErr := a.engine.GetRoom(ctx, h.RoomID, "@owner:a")
 		for _, err := range []error{joinErr, readErr} {
 			if err == nil || !strings.Contains(err.Error(), "has version 1") {
 				t.Errorf("a request returned %v, expected a refusal that names the version", err)
 			}
 		}
-		if history := a.listHistory(h.roomID); len(history) != len(h.events)+1 || !slices.ContainsFunc(history, func(listed *event.Event) bool { return listed.Body.GetCallLeave() != nil }) {
-			t.Errorf("the room has %d events, expected its %d and the leave of its entry", len(history), len(h.events))
+		if history := a.listHistory(h.RoomID); len(history) != len(h.Events)+1 || !slices.ContainsFunc(history, func(listed *event.Event) bool { return listed.Body.GetCallLeave() != nil }) {
+			t.Errorf("the room has %d events, expected its %d and the leave of its entry", len(history), len(h.Events))
 		}
 	})
 }
@@ -199,11 +200,11 @@ func TestRoomsOfThePreviousReleaseAreListedWithoutALoad(t *testing.T) {
 		const roomCount = 3
 		userID := s.getUserID("clerk")
 		for index := range roomCount {
-			h, head := newControlHistoryOf(s.getUserID(fmt.Sprint("creator", index)))
-			h.appendEvent(&pb.Event{Sender: h.events[0].Body.Sender, Content: &pb.Event_Name{Name: &pb.RoomName{Name: "Stored"}}}, h.appendMember(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head))
-			h.storeEvents(s.engine.options.Store)
+			h, head := graphtest.NewHistory(s.getUserID(fmt.Sprint("creator", index)))
+			h.AppendEvent(&pb.Event{Sender: h.Events[0].Body.Sender, Content: &pb.Event_Name{Name: &pb.RoomName{Name: "Stored"}}}, h.AppendMember(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head))
+			h.StoreEvents(s.engine.options.Store)
 			writes := s.engine.options.Store.NewBatch()
-			writes.SetRoomJoined(userID, store.HashRoomID(h.roomID), true)
+			writes.SetRoomJoined(userID, store.HashRoomID(h.RoomID), true)
 			must(0, s.engine.options.Store.Apply(writes))
 		}
 		var listed []*pb.MyRoom

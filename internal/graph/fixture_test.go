@@ -2,21 +2,18 @@ package graph
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph/graphtest"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 	"github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
-	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -78,7 +75,7 @@ func (o *testOwner) openGraph(roomID string) *Graph {
 
 // addEvents stores and adds each event in its own iteration, and waits for the jobs.
 func (o *testOwner) addEvents(g *Graph, events ...*event.Event) {
-	(&controlHistory{roomID: g.roomID, events: events}).storeEvents(o.store)
+	(&graphtest.History{RoomID: g.roomID, Events: events}).StoreEvents(o.store)
 	for _, added := range events {
 		o.runIteration(func() {
 			g.Add(added, FromPeer)
@@ -141,68 +138,20 @@ func readHeapSize() int {
 	return int(stats.HeapAlloc)
 }
 
-// controlHistory is the unsigned control events of a public room.
-type controlHistory struct {
-	roomID string
-	events []*event.Event
-}
-
 // newControlHistory also returns the only head.
-func newControlHistory() (*controlHistory, event.ID) { return newControlHistoryOf("@creator:a") }
-
-func newControlHistoryOf(creator string) (*controlHistory, event.ID) {
-	h := &controlHistory{}
-	head := h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_Create{Create: &pb.RoomCreate{RoomVersion: event.RoomVersion}}})
-	head = h.appendMember(creator, creator, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
-	return h, h.appendEvent(&pb.Event{Sender: creator, Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC}}}, head)
-}
-
-func (h *controlHistory) appendEvent(body *pb.Event, parents ...event.ID) event.ID {
-	body.RoomId, body.Origin = h.roomID, event.GetServerName(body.Sender)
-	body.Incarnation, body.Sequence, body.CreatedAtMs = make([]byte, len(event.Incarnation{})), uint64(len(h.events)+1), int64(len(h.events))
-	for _, parent := range parents {
-		body.ControlParents = append(body.ControlParents, parent[:])
-	}
-	appended := must(event.Decode(&pb.SignedEvent{Body: must(proto.Marshal(body))}))
-	h.roomID, h.events = appended.RoomID, append(h.events, appended)
-	return appended.ID
-}
-
-func (h *controlHistory) appendMember(sender, target string, membership pb.RoomMembership, parents ...event.ID) event.ID {
-	return h.appendEvent(&pb.Event{Sender: sender, Content: &pb.Event_Member{Member: &pb.RoomMember{UserId: target, Membership: membership}}}, parents...)
-}
+func newControlHistory() (*graphtest.History, event.ID) { return graphtest.NewHistory("@creator:a") }
 
 // appendBranch has a user of serverName join at head and invite inviteCount others, one after another.
 // Each invite also names extraParents.
-func (h *controlHistory) appendBranch(serverName string, inviteCount int, head event.ID, extraParents ...event.ID) {
+func appendBranch(h *graphtest.History, serverName string, inviteCount int, head event.ID, extraParents ...event.ID) {
 	sender := "@sender:" + serverName
-	head = h.appendMember(sender, sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+	head = h.AppendMember(sender, sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
 	for i := range inviteCount {
-		head = h.appendMember(sender, fmt.Sprintf("@user%d:%s", i, serverName), pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, slices.Concat(extraParents, []event.ID{head})...)
+		head = h.AppendMember(sender, fmt.Sprintf("@user%d:%s", i, serverName), pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, slices.Concat(extraParents, []event.ID{head})...)
 	}
 }
 
-// storeEvents writes the history as an active room.
-func (h *controlHistory) storeEvents(opened *store.Store) {
-	writes, hash := opened.NewBatch(), store.HashRoomID(h.roomID)
-	for _, stored := range h.events {
-		writes.PutEvent(hash, stored)
-		writes.PutPosition(hash, &stream.Position{Stream: stored.Stream})
-	}
-	writes.SetRoomActive(h.roomID, true)
-	must(0, opened.Apply(writes))
-}
-
-// newDistinctRemoval returns a largest removal that replaces none with another index.
-func newDistinctRemoval(sender string, index int) *pb.Event {
-	removal, random := &pb.CallRemoval{UserId: fmt.Sprintf("@user%d:a", index)}, rand.New(rand.NewPCG(uint64(index), 0))
-	for range limits.MaxCallSize {
-		removal.MembershipPrefixes = append(removal.MembershipPrefixes, random.Uint64())
-	}
-	return &pb.Event{Sender: sender, Content: &pb.Event_CallRemoval{CallRemoval: removal}}
-}
-
-// largeRemovalSize is the size of the content of newDistinctRemoval.
+// largeRemovalSize is the size of the content of graphtest.NewDistinctRemoval.
 const largeRemovalSize = 8 * limits.MaxCallSize
 
 func newPromotion(sender, userID string) *pb.Event {
@@ -211,16 +160,16 @@ func newPromotion(sender, userID string) *pb.Event {
 }
 
 // newMergeHistory has a branch whose every event also names the branch's base, and so replays the branch.
-func newMergeHistory(mergeCount int) *controlHistory {
+func newMergeHistory(mergeCount int) *graphtest.History {
 	h, base := newControlHistory()
-	h.appendBranch("m", mergeCount, base, base)
+	appendBranch(h, "m", mergeCount, base, base)
 	return h
 }
 
-func newForkedHistory(branchLength int) *controlHistory {
+func newForkedHistory(branchLength int) *graphtest.History {
 	h, base := newControlHistory()
-	h.appendBranch("b", branchLength, base)
-	h.appendBranch("c", branchLength, base)
+	appendBranch(h, "b", branchLength, base)
+	appendBranch(h, "c", branchLength, base)
 	return h
 }
 

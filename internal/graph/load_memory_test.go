@@ -11,14 +11,14 @@ func TestLoadsOfLargeRoomsHoldABoundedSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newTestOwner(t, nil)
 		h, base := newControlHistory()
-		h.appendBranch("m", 2000, base)
-		h.storeEvents(o.store)
+		appendBranch(h, "m", 2000, base)
+		h.StoreEvents(o.store)
 		for range maxLargeLoadCount {
 			o.largeLoadSlots <- struct{}{}
 		}
 		results := make(chan int, 1)
 		go func() {
-			g, stored, err := o.loadInline(h.roomID)
+			g, stored, err := o.loadInline(h.RoomID)
 			if g == nil || err != nil {
 				t.Errorf("LoadInline returned no graph, error = %v", err)
 			}
@@ -39,10 +39,10 @@ func TestLoadsDoNotFillThePageCache(t *testing.T) {
 	file := memoryPageFile{}
 	o := newTestOwner(t, func(tuning *Tuning, _ paged.File) { tuning.Pages = paged.NewCache(file, 1, maxPageCount) })
 	h, base := newControlHistory()
-	h.appendBranch("m", 2000, base)
-	h.storeEvents(o.store)
+	appendBranch(h, "m", 2000, base)
+	h.StoreEvents(o.store)
 	for index := range loadCount {
-		if _, _, err := o.loadInline(h.roomID); err != nil {
+		if _, _, err := o.loadInline(h.RoomID); err != nil {
 			t.Fatal(err)
 		}
 		if index == 0 && len(file) > 0 {

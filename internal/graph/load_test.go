@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/rollcall/rollcall/internal/graph/graphtest"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 	"github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
@@ -18,7 +19,7 @@ func TestLoadOfALongForkIsLinear(t *testing.T) {
 	measureLoad := func(branchLength int) uint64 {
 		o, h := newTestOwner(t, nil), newForkedHistory(branchLength)
 		return measureAllocatedSize(func() {
-			g := must(o.buildGraph(h.roomID, func(g *Graph) { g.loadStoredRoom(store.Room{ControlEvents: h.events}) }))
+			g := must(o.buildGraph(h.RoomID, func(g *Graph) { g.loadStoredRoom(store.Room{ControlEvents: h.Events}) }))
 			if count := o.countMembers(g); count != 2*branchLength+3 {
 				t.Errorf("the room has %d members, expected %d", count, 2*branchLength+3)
 			}
@@ -32,14 +33,14 @@ func TestLoadOfALongForkIsLinear(t *testing.T) {
 func TestLoadOfRepeatedMergesWithAnOldEventIsLinear(t *testing.T) {
 	const mergeCount = 1500
 	o, h := newTestOwner(t, nil), newMergeHistory(mergeCount)
-	g := o.openGraph(h.roomID)
+	g := o.openGraph(h.RoomID)
 	arrivalSize := measureAllocatedSize(func() {
-		for chunk := range slices.Chunk(h.events, 10) {
+		for chunk := range slices.Chunk(h.Events, 10) {
 			o.addEvents(g, chunk...)
 			o.runTicks(1)
 		}
 	})
-	loadSize := measureAllocatedSize(func() { g = o.loadByJob(h.roomID) })
+	loadSize := measureAllocatedSize(func() { g = o.loadByJob(h.RoomID) })
 	if count := o.countMembers(g); count != mergeCount+2 {
 		t.Errorf("the room has %d members, expected %d", count, mergeCount+2)
 	}
@@ -53,11 +54,11 @@ func TestLoadOfRepeatedMergesWithAnOldEventIsLinear(t *testing.T) {
 func TestSmallRoomWithSlowEventsNeedsAJob(t *testing.T) {
 	const mergeCount = 1500
 	o, h := newTestOwner(t, nil), newMergeHistory(mergeCount)
-	h.storeEvents(o.store)
-	if _, _, err := o.loadInline(h.roomID); !errors.Is(err, ErrNeedsJob) {
+	h.StoreEvents(o.store)
+	if _, _, err := o.loadInline(h.RoomID); !errors.Is(err, ErrNeedsJob) {
 		t.Errorf("LoadInline returned %v, expected ErrNeedsJob", err)
 	}
-	if count := o.countMembers(o.loadByJob(h.roomID)); count != mergeCount+2 {
+	if count := o.countMembers(o.loadByJob(h.RoomID)); count != mergeCount+2 {
 		t.Errorf("the room has %d members, expected %d", count, mergeCount+2)
 	}
 }
@@ -65,12 +66,12 @@ func TestSmallRoomWithSlowEventsNeedsAJob(t *testing.T) {
 func TestSnapshotOfALargeGraphIsWrittenOverSeveralTicks(t *testing.T) {
 	o := newTestOwner(t, nil)
 	h, base := newControlHistory()
-	h.appendBranch("m", 6000, base)
-	for tip := h.events[len(h.events)-1].ID; len(h.events) < 6150; {
-		h.appendMember("@nonmember:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, base, tip)
+	appendBranch(h, "m", 6000, base)
+	for tip := h.Events[len(h.Events)-1].ID; len(h.Events) < 6150; {
+		h.AppendMember("@nonmember:m", "@invited:m", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, base, tip)
 	}
-	g := o.openGraph(h.roomID)
-	o.addEvents(g, h.events...)
+	g := o.openGraph(h.RoomID)
+	o.addEvents(g, h.Events...)
 	var snapshot []byte
 	for range 5 {
 		o.runTicks(1)
@@ -79,8 +80,8 @@ func TestSnapshotOfALargeGraphIsWrittenOverSeveralTicks(t *testing.T) {
 			t.Errorf("%d bytes were written at once, expected about %d", len(snapshot)-previousSize, snapshotChunkSize)
 		}
 	}
-	restored := must(room.RestoreGraph(h.roomID, snapshot[1:], g.findStored, nil, nil))
-	if !restored.Has(h.events[len(h.events)-1].ID) || len(snapshot) < 3*snapshotChunkSize/2 {
+	restored := must(room.RestoreGraph(h.RoomID, snapshot[1:], g.findStored, nil, nil))
+	if !restored.Has(h.Events[len(h.Events)-1].ID) || len(snapshot) < 3*snapshotChunkSize/2 {
 		t.Errorf("the snapshot has %d bytes, expected every event in more than one chunk", len(snapshot))
 	}
 }
@@ -89,13 +90,13 @@ func TestSnapshotFromBeforeASuspensionIsNotRestored(t *testing.T) {
 	const quota = 100
 	o := newTestOwner(t, func(tuning *Tuning, _ paged.File) { tuning.Quota = quota })
 	h, base := newControlHistory()
-	h.appendBranch("m", quota, base)
-	g := o.openGraph(h.roomID)
-	o.addEvents(g, h.events[:quota/2]...)
+	appendBranch(h, "m", quota, base)
+	g := o.openGraph(h.RoomID)
+	o.addEvents(g, h.Events[:quota/2]...)
 	o.runIteration(func() { g.acquire(); g.startSnapshot() })
 	o.runTicks(1)
-	o.addEvents(g, h.events[quota/2:]...)
-	if rebuiltCount, loadedCount := o.countMembers(g), o.countMembers(o.loadByJob(h.roomID)); rebuiltCount != 1 || loadedCount != 1 {
+	o.addEvents(g, h.Events[quota/2:]...)
+	if rebuiltCount, loadedCount := o.countMembers(g), o.countMembers(o.loadByJob(h.RoomID)); rebuiltCount != 1 || loadedCount != 1 {
 		t.Errorf("the room has %d members after the rebuild and %d after a load, expected only its creator", rebuiltCount, loadedCount)
 	}
 }
@@ -107,9 +108,9 @@ func (unreadablePageFile) ReadPage(uint32, *paged.Page) error { return syscall.E
 func TestUnreadablePageFailsALoad(t *testing.T) {
 	o := newTestOwner(t, func(tuning *Tuning, file paged.File) { tuning.Pages = paged.NewCache(unreadablePageFile{file}, 1, 0) })
 	h := newForkedHistory(10)
-	h.storeEvents(o.store)
-	_, _, inlineErr := o.loadInline(h.roomID)
-	if g := o.loadByJob(h.roomID); g != nil || !errors.Is(o.err, syscall.EIO) || !errors.Is(inlineErr, syscall.EIO) {
+	h.StoreEvents(o.store)
+	_, _, inlineErr := o.loadInline(h.RoomID)
+	if g := o.loadByJob(h.RoomID); g != nil || !errors.Is(o.err, syscall.EIO) || !errors.Is(inlineErr, syscall.EIO) {
 		t.Errorf("the job failed with %v and LoadInline with %v, expected EIO", o.err, inlineErr)
 	}
 }
@@ -119,8 +120,8 @@ func TestUnreadablePageOfAResolutionFailsTheNextIteration(t *testing.T) {
 		tuning.MaxInlineTime, tuning.Pages = 0, paged.NewCache(unreadablePageFile{file}, 1, maxPageCount)
 	})
 	h := newForkedHistory(1000)
-	g := o.openGraph(h.roomID)
-	o.addEvents(g, h.events[:len(h.events)-1]...)
+	g := o.openGraph(h.RoomID)
+	o.addEvents(g, h.Events[:len(h.Events)-1]...)
 	o.options.RunIteration = func(change func()) {
 		defer func() { o.err = paged.ConvertPanic(recover()) }()
 		o.runIteration(change)
@@ -133,7 +134,7 @@ func TestUnreadablePageOfAResolutionFailsTheNextIteration(t *testing.T) {
 			}
 		})
 	}
-	o.addEvents(g, h.events[len(h.events)-1])
+	o.addEvents(g, h.Events[len(h.Events)-1])
 	if !errors.Is(o.err, syscall.EIO) {
 		t.Errorf("the iteration after the job failed with %v, expected EIO", o.err)
 	}
@@ -146,12 +147,12 @@ func TestOversizedLoadsDelayNoOrdinaryOne(t *testing.T) {
 	must(0, o.oversizedSlots[JobLoad].Acquire(t.Context(), slotCounts[JobLoad].oversized))
 	loaded := make(chan int, oversizedRoomCount+1)
 	for index := range oversizedRoomCount + 1 {
-		h, base := newControlHistoryOf(fmt.Sprintf("@creator%d:a", index))
+		h, base := graphtest.NewHistory(fmt.Sprintf("@creator%d:a", index))
 		if index < oversizedRoomCount {
-			h.appendBranch("m", ordinaryUnitCount, base)
+			appendBranch(h, "m", ordinaryUnitCount, base)
 		}
-		h.storeEvents(o.store)
-		o.runIteration(func() { o.StartLoad(h.roomID, func(g *Graph, _ store.Room) { g.Open(); loaded <- index }) })
+		h.StoreEvents(o.store)
+		o.runIteration(func() { o.StartLoad(h.RoomID, func(g *Graph, _ store.Room) { g.Open(); loaded <- index }) })
 	}
 	if index := <-loaded; index != oversizedRoomCount {
 		t.Errorf("room %d was loaded first, expected the ordinary room %d", index, oversizedRoomCount)
@@ -170,10 +171,10 @@ func TestOversizedResolutionsDelayNoOrdinaryOne(t *testing.T) {
 	})
 	must(0, o.oversizedSlots[JobResolution].Acquire(t.Context(), slotCounts[JobResolution].oversized))
 	h := newForkedHistory(ordinaryUnitCount)
-	g := o.openGraph(h.roomID)
-	o.addEvents(g, h.events[:ordinaryUnitCount]...)
+	g := o.openGraph(h.RoomID)
+	o.addEvents(g, h.Events[:ordinaryUnitCount]...)
 	o.runIteration(func() {
-		g.Add(h.events[ordinaryUnitCount], FromPeer)
+		g.Add(h.Events[ordinaryUnitCount], FromPeer)
 		if !g.IsBusy() {
 			t.Error("an oversized graph was resolved without a slot for it")
 		}

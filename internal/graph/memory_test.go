@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph/graphtest"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
@@ -30,14 +31,14 @@ func TestContentsOfAttachedEventsLeaveMemory(t *testing.T) {
 	for name, test := range map[string]struct {
 		newBody    func(string, int) *pb.Event
 		eventCount int
-	}{"removals": {newDistinctRemoval, 50}, "power levels": {newLargePowerLevels, 250}} {
+	}{"removals": {graphtest.NewDistinctRemoval, 50}, "power levels": {newLargePowerLevels, 250}} {
 		o := newTestOwner(t, nil)
 		h, head := newControlHistory()
 		for index := range test.eventCount {
-			head = h.appendEvent(test.newBody("@creator:a", index), head)
+			head = h.AppendEvent(test.newBody("@creator:a", index), head)
 		}
-		g := o.openGraph(h.roomID)
-		o.addEvents(g, h.events...)
+		g := o.openGraph(h.RoomID)
+		o.addEvents(g, h.Events...)
 		if heads := g.current.GetHeads(); heads[0] != head {
 			t.Errorf("%s: the last event was not accepted", name)
 		}
@@ -55,15 +56,15 @@ func TestWaitingRemovalsRetainOnlyTheirBodiesUntilAttached(t *testing.T) {
 	for isAttached, sizeLimit := range map[bool]int{false: 2*eventCount*largeRemovalSize + 2<<20, true: 1 << 20} {
 		o := newTestOwner(t, nil)
 		h, head := newControlHistory()
-		h.appendOrphanChain(1)
-		parentID := h.appendMember("@u:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
-		parent := h.events[len(h.events)-1]
+		appendOrphanChain(h, 1)
+		parentID := h.AppendMember("@u:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+		parent := h.Events[len(h.Events)-1]
 		for index := range eventCount {
-			h.appendEvent(newDistinctRemoval("@creator:a", index), parentID)
+			h.AppendEvent(graphtest.NewDistinctRemoval("@creator:a", index), parentID)
 		}
-		g := o.openGraph(h.roomID)
-		o.addEvents(g, slices.DeleteFunc(h.events, func(listed *event.Event) bool { return listed == parent })...)
-		if h.events = nil; isAttached {
+		g := o.openGraph(h.RoomID)
+		o.addEvents(g, slices.DeleteFunc(h.Events, func(listed *event.Event) bool { return listed == parent })...)
+		if h.Events = nil; isAttached {
 			o.addEvents(g, parent)
 		}
 		o.runTicks(2 * evictionTickCount)
@@ -74,11 +75,11 @@ func TestWaitingRemovalsRetainOnlyTheirBodiesUntilAttached(t *testing.T) {
 }
 
 // appendOrphanChain appends eventCount joins of server m, of which the first has a missing parent.
-func (h *controlHistory) appendOrphanChain(eventCount int) {
+func appendOrphanChain(h *graphtest.History, eventCount int) {
 	var head event.ID
 	for index := range eventCount {
 		userID := fmt.Sprintf("@user%d:m", index)
-		head = h.appendMember(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+		head = h.AppendMember(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
 	}
 }
 
@@ -86,9 +87,9 @@ func TestIndexOfWaitingEventsLeavesMemory(t *testing.T) {
 	const eventCount, sizeLimit = 40_000, 1 << 20
 	o := newTestOwner(t, nil)
 	h, _ := newControlHistory()
-	h.appendOrphanChain(eventCount)
-	h.storeEvents(o.store)
-	g := o.loadByJob(h.roomID)
+	appendOrphanChain(h, eventCount)
+	h.StoreEvents(o.store)
+	g := o.loadByJob(h.RoomID)
 	o.runTicks(evictionTickCount)
 	if count := g.current.waiting.count; count != eventCount {
 		t.Fatalf("%d events wait, expected %d", count, eventCount)
@@ -107,23 +108,23 @@ func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
 	for _, quota := range []Quota{NewTuning().Quota, Quota(chainSize / UnitSize / 2)} {
 		o := newTestOwner(t, func(tuning *Tuning, _ paged.File) { tuning.Quota = quota })
 		h, head := newControlHistory()
-		g := o.openGraph(h.roomID)
-		o.addEvents(g, h.events...)
-		h.events = nil
-		head = h.appendMember("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+		g := o.openGraph(h.RoomID)
+		o.addEvents(g, h.Events...)
+		h.Events = nil
+		head = h.AppendMember("@u:m", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
 		for range chainSize / largeRemovalSize {
-			head = h.appendEvent(newDistinctRemoval("@u:m", 0), head)
+			head = h.AppendEvent(graphtest.NewDistinctRemoval("@u:m", 0), head)
 		}
-		h.appendMember("@u:n", "@u:n", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
-		first := h.events[0]
-		slices.Reverse(h.events)
-		o.addEvents(g, h.events[:len(h.events)-1]...)
-		h.events = nil
+		h.AppendMember("@u:n", "@u:n", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, head)
+		first := h.Events[0]
+		slices.Reverse(h.Events)
+		o.addEvents(g, h.Events[:len(h.Events)-1]...)
+		h.Events = nil
 		for _, phase := range []string{"on arrival", "after a load"} {
 			if size := o.measureSize(g); size > sizeLimit {
 				t.Errorf("quota %d, %s: the graph retains %d KiB, expected at most %d", quota, phase, size>>10, sizeLimit>>10)
 			}
-			g = o.loadByJob(h.roomID)
+			g = o.loadByJob(h.RoomID)
 		}
 		events, cachedSize := newScanner(g, func() {}), 0
 		events.scanEvents(func(*event.Event) bool { return true })
@@ -160,17 +161,17 @@ func TestLoadStaysWithinThePageCap(t *testing.T) {
 	h, head := newControlHistory()
 	removedID := event.MembershipID{1}
 	for index := range eventCount {
-		body := newDistinctRemoval("@creator:a", index)
+		body := graphtest.NewDistinctRemoval("@creator:a", index)
 		body.GetCallRemoval().MembershipPrefixes[0] = removedID.GetPrefix()
-		head = h.appendEvent(body, head)
+		head = h.AppendEvent(body, head)
 	}
-	g, initialSize := o.NewGraph(h.roomID), readHeapSize()
-	g.current.loadEvents(slices.Values(h.events))
+	g, initialSize := o.NewGraph(h.RoomID), readHeapSize()
+	g.current.loadEvents(slices.Values(h.Events))
 	size := max(file.peakHeapSize, readHeapSize()) - initialSize
 	if t.Logf("the load added at most %d MiB", size>>20); size > sizeLimit {
 		t.Errorf("expected at most %d MiB", sizeLimit>>20)
 	}
-	for _, added := range h.events[len(h.events)-eventCount:] {
+	for _, added := range h.Events[len(h.Events)-eventCount:] {
 		userID := added.Body.GetCallRemoval().UserId
 		if reason := g.current.GetRemovalReason(userID, removedID); reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL {
 			t.Fatalf("the exclusion of %s is %v, expected REMOVED_FROM_CALL", userID, reason)

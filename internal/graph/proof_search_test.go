@@ -14,10 +14,10 @@ func TestSearchTakesOnlyTheBansThatTheOtherServerAccepted(t *testing.T) {
 	o := newTestOwner(t, nil)
 	h, _ := newControlHistory()
 	for _, target := range []string{"@accepted:a", "@rejected:a"} {
-		h.appendMember("@u:c", target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, event.ID{})
+		h.AppendMember("@u:c", target, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, event.ID{})
 	}
-	g, bans := o.openGraph(h.roomID), h.events[len(h.events)-2:]
-	o.addEvents(g, h.events...)
+	g, bans := o.openGraph(h.RoomID), h.Events[len(h.Events)-2:]
+	o.addEvents(g, h.Events...)
 	links := []*pb.ProofLink{{AuthEventIds: make([][]byte, room.AuthRoleCount)}, {AuthEventIds: make([][]byte, room.AuthRoleCount)}}
 	links[0].AuthEventIds[room.RoleSenderMembership] = make([]byte, len(event.ID{}))
 	o.runIteration(func() {

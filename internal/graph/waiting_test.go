@@ -32,20 +32,20 @@ func TestWaitingEventsAgreeWithASearchInAnyOrder(t *testing.T) {
 		h, _ := newControlHistory()
 		for index := range 30 {
 			userID := fmt.Sprintf("@user%d:%s", index, rapid.SampledFrom(serverNames).Draw(t, "origin"))
-			drawParent := func() event.ID { return h.events[len(h.events)-rapid.IntRange(1, 3).Draw(t, "distance")].ID }
-			h.appendMember(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, slices.Compact([]event.ID{drawParent(), drawParent()})...)
+			drawParent := func() event.ID { return h.Events[len(h.Events)-rapid.IntRange(1, 3).Draw(t, "distance")].ID }
+			h.AppendMember(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, slices.Compact([]event.ID{drawParent(), drawParent()})...)
 		}
 		tuning, stored := NewTuning(), make(map[event.ID]*event.Event)
 		tuning.Pages, tuning.MaxCachedSize = paged.NewCache(memoryPageFile{}, 1, 0), 2*cachedEventOverhead
 		pool := NewPool(Options{ServerName: "a", Clock: clock.NewRuntime(), Tuning: tuning})
-		owner := pool.NewGraph(h.roomID)
+		owner := pool.NewGraph(h.RoomID)
 		owner.Open() // The test is one iteration, so no job starts.
 		graph := owner.current
 		graph.findStored = func(id event.ID) *event.Event { return stored[id] }
 		sumSizes := func(sizes *sharedCounts[string]) int {
 			return sizes.getCount("a") + sizes.getCount("b") + sizes.getCount("m")
 		}
-		for _, added := range rapid.Permutation(h.events).Draw(t, "order") {
+		for _, added := range rapid.Permutation(h.Events).Draw(t, "order") {
 			hasTime := rapid.Bool().Draw(t, "hasTime")
 			stored[added.ID], pool.inlineDeadline = added, math.MaxInt64
 			if !hasTime {
@@ -81,7 +81,7 @@ func TestWaitingEventsAgreeWithASearchInAnyOrder(t *testing.T) {
 					t.Fatalf("the first parents to request from %s are %.4x, expected %.4x", serverName, actual, expected)
 				}
 			}
-			for _, parent := range h.events {
+			for _, parent := range h.Events {
 				expected := slices.ContainsFunc(dependents[parent.ID], func(name string) bool { return name != parent.Stream.Origin })
 				if graph.waiting.isAwaited(parent) != expected || pendingSize != expectedSize {
 					t.Fatalf("isAwaited is %t with %d pending bytes, expected %t and %d", graph.waiting.isAwaited(parent), pendingSize, expected, expectedSize)
