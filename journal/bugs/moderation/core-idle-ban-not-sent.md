@@ -16,7 +16,7 @@ in any partition. A server that leaves a room exchanges summaries with each part
 
 **Leads.**
 
-- *A stale `FORBIDDEN` during a bootstrap* was real: an idle room judged the guest before it had heard its peers. It now waits (`TestIdleRoomJudgesAGuestAfterHearingItsPeers`). A participant that is cut off from
+- *A stale `FORBIDDEN` during a bootstrap* was real: an idle room judged the guest before it had heard its peers. It now waits (`TestIdleRoomJudgesAnInviteeAfterHearingItsPeers`). A participant that is cut off from
   the inviter's server still refuses, as it does for its own users. Asking further servers after a refusal would let a server that lacks a lock overrule one that has it.
 - *An answer of over 2 MiB* was real for a former server, which could not fetch the rest. It may now fetch control streams (`TestFormerServerFetchesTheRestOfATruncatedAnswer`).
 

@@ -21,4 +21,4 @@ keeps its devices, and a refused join waits. A kick or ban commits its leave at 
 All but the last are a known issue, for which no further fix was tried. The last is the documented rule.
 A server in mid-heal also answers API requests other than joins, and other servers' bootstraps, from its present state, as it did during the cut.
 
-**Tests.** `TestReversedRestrictionEndsNoDeviceDuringAHeal`, `TestJoinDuringAHealWaitsForAnUnlock`, `TestRestrictionThatStandsEndsADeviceDuringAnEndlessHeal` and `TestDroppedJoinEndsAMembershipOnlyAfterTheWholeBacklog`.
+**Tests.** `TestReversedRestrictionEndsNoDeviceDuringABacklog`, `TestJoinDuringABacklogWaitsForAnUnlock`, `TestRestrictionThatStandsEndsADeviceDuringAnEndlessBacklog` and `TestDroppedJoinEndsAMembershipOnlyAfterTheWholeBacklog`.

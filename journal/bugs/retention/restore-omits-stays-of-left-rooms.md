@@ -20,4 +20,4 @@ gets the deleted ranges too, or an erasure would end the fetch.
 **Not covered.** A peer of release 0.2 still [serves only control events](../upgrades/export-omits-what-an-old-peer-refuses.md). A stream ends at its first event that follows a control event which the exit had not seen, and a join that was only
 revoked covers no later event. As before the loss, a stay that outlasted the exit has no end on the former server.
 
-**Tests.** `TestRestoredServerFetchesTheStaysUpToItsExitFromARoom`, `TestRestoredFormerServerListsNoStayThatOutlastedItsExit` and `TestReadFilterEndsAtTheExitOfAServer`.
+**Tests.** `TestRestoredServerFetchesTheStaysUpToItsExitFromARoom`, `TestRestoredFormerServerListsNoStayThatOutlastedItsExit` and `TestExitFilterEndsAtTheExitOfAServer`.

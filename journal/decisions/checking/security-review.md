@@ -263,7 +263,7 @@ Of 30 mutations, 22 failed a test of their package. These eight passed, and each
 | Members are matched by a 32-bit hash alone | `TestIDWithTheHashOfAMemberIsUnknown` |
 | The nonce omits the counter. The test of the RFC's vectors is skipped without their file | `TestEachCounterBitChangesTheKeystream` |
 | Application data aliases the decoder's input | `TestApplicationDataOutlivesTheDecodersInput` |
-| A suspended gate admits | `TestSuspendedGateAdmitsNobodyUntilItResumes` |
+| A suspended gate admits | `TestSuspendedLimiterAdmitsNobodyUntilItResumes` |
 | A load reads any room at once | `TestAwaitedEventsStayWithinTheMemoryBound` |
 
 The seventh round's version of that last test was weaker: it checked the store's limit, and not that a load uses it. It sums

@@ -34,7 +34,7 @@ a clock nor a database, within 30 s (60 s if the home server is gone).
 | Mistake | Counterexample | Test |
 | --- | --- | --- |
 | Echo the latest timestamp | A downlink that drains at 40% ages punctual keep-alives until the lease fires | `TestSlowDownlinkDoesNotAgePunctualMessages` |
-| A renewal covers all of an origin's entries | After a rollback it extends a join that the origin has forgotten | `TestRenewalCoversOnlyStatedMarks` |
+| A renewal covers all of an origin's entries | After a rollback it extends a join that the origin has forgotten | `TestRenewalCoversOnlyStatedWatermarks` |
 | Enter through one resident | B and C fetch from A, A dies, and they never meet | `TestEntrantsFindEachOtherWhenTheSourceDiesHalfway` |
 | Treat a stall like a restart | A 2 s pause removes a device whose 14 s gap is allowed | `TestTableAgreesWithAListOfDeadlines` |
 
