@@ -177,8 +177,12 @@ func (n *Network) answerRelayQueries(source *peer, now clock.Time) {
 		if targetSession == nil {
 			return false
 		}
-		state := targetSession.getState(now)
-		if state.newest.relayName != "" || state.silence > healthySilence {
+		state, maxSilence := targetSession.getState(now), healthySilence
+		if slices.Contains(source.refusableTargets, target) {
+			// source accepts offers from relayQueryInterval after its start, and takes one as evidence that target has run since.
+			maxSilence = relayQueryInterval
+		}
+		if state.newest.relayName != "" || state.silence > maxSilence {
 			return false
 		}
 		offers = append(offers, &pb.LinkRelayOffer{ServerName: target.name, RoundTripUs: uint32(state.roundTrip.Microseconds())})

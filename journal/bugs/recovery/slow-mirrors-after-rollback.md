@@ -31,6 +31,11 @@ that has responded has not refused, for at most 5.25 s. Resuming the calls after
 
 **Failed attempt.** Offers in answer to the early query counted at first. A mirror that had died a moment before the restart still seemed linked to its peers, and the start took 7 s.
 
+**A fifth fix.** The same 7 s remained possible through the second query. Offers count from 1 s after the start, and a relay offered a link with up to 1.3 s of silence. So a heartbeat
+in the last 0.1 s before the mirror's death still produced an offer. Shared ticks changed the phases, and `TestRefusalsEndTheWaitForADeadMirror` went from 0 failures in 39 runs to 12 in 26.
+The first guess, that a refusal arrived one tick late, was wrong: a log of the relay messages showed the offer. A query that asks for refusals now gets an offer only for a link with at
+most 1 s of silence. For a live mirror that delays the offer at most until its next heartbeat, which is then due.
+
 **Cost.** A start takes up to 5 s longer if a mirror is distant, or answers a dial and then fails, and 3.25 s longer if both mirrors are down in a larger federation.
 Beside one dead mirror it takes up to 0.5 s longer, or 3.25 s if another server is distant or runs release 0.2, which sends no refusal. Each start dials every server once.
 
