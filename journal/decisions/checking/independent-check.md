@@ -158,3 +158,102 @@ The load grew: tickets, links and timed floors came with eb1181fc, and demotions
 After a disk loss, the history may now have two joins of one membership.
 
 Not covered: rings, transfers, closing the call, `guest_rule` and `knock_when_locked`, several OIDC issuers, the LiveKit gateway, the stage's refusal of release 0.3, and calls of over about 30 devices.
+
+## A new driver, with every feature in each run
+
+The earlier drivers were gone. A model that wrote none of the product wrote another from the brief, the promises, the manual and `go doc`: a Go module that uses the public SDK, the API and the command line,
+and a checker in Python with about 70 rules. Neither is in this repository. It read the product's code only to explain findings.
+
+### Method
+
+A run has 150 s of load and at least 22 s without, in its own network and PID namespace. Each path between servers and between nodes has a proxy, and those between servers delay by 3 to 24 ms. After a cut, a proxy either delivers
+what it held or resets the connection. A run has about 700 memberships in 25 rooms, and 400,000 checks. The seed fixes the faults and each actor's choices, but not their timing. Up to eleven runs shared three cores,
+and the driver's timer was at most 289 ms late. A *reboot* removes the marker and changes the boot ID. A *snapshot* is restored in place, so birth times stay.
+
+Most features are checked as *registers*. One client at a time writes a value and repeats the request until it has a final answer. A reader may then see the last value that must have reached it, or any later one.
+A value must have reached a read on the writer's server at once, and any other reader after 10 s of connection.
+
+| Source | Load | Rules |
+| --- | --- | --- |
+| P1 to P3, P6, P8 | Joins, hang-ups, silent devices, outages, updates; `GetRoster`, `WatchRosters` and devices' rosters | As above. A refused join is never listed. Each member of `absent_members` is added or gets its leave |
+| P4, P5, P7 | Two frames a second from each speaker, up to 4 s late across cuts; unmutes with and without preparation; buckets | As above, with `DecryptOrHold` |
+| Moderation | Bans, kicks, removals, suspensions, renames, a lock, and closing by `EndCall` and by `join_call_level` | Each join's result, each read and each device agree with the register. A lock keeps its attendees |
+| Transfers | A room passes among the users of all servers. Eight others race a transfer with another server's ban of its target | Registers. A former owner can neither transfer nor ban the owner. An acknowledged transfer wins everywhere |
+| Room lists and rings | Invitations to servers outside the room, which are accepted, declined or withdrawn; rings of 3 to 45 s between all servers | `WatchMyRooms` is a register. A ring lasts until its end, its answer or its cancellation, and no longer |
+| P9, the stage | Floors, silences and hands. A device keeps frames on an unused track, and sends them 10 s after it has lost its right | Roles are registers, and no such frame decrypts |
+| P9, guests | Links on another server than the moderator's, limited and revoked links, `guest_rule`, `knock_when_locked`, bans | No key, roster or join before an admission. Each result has its decision. A token opens nothing else |
+| Lobbies, summaries | Half of the joins follow a lobby, and most listeners have a summary | Counts, pages and `IsClosed` are right. Names need the setting. A lobby gets no key |
+| Messages, names, `WatchEvents` | Messages to members and moderators | As above |
+
+| Profile | Servers, by their nodes | Faults |
+| --- | --- | --- |
+| restarts, links, long-cut, disks | 3 or 4 of one | Kills, pauses, reboots, crash loops; one-way and relayed cuts; 90 s; wipes and snapshots, some with a paused mirror |
+| failovers, small-calls, hall | Up to 3 + 2, and 3 or 1, and 1 | Killed, paused, isolated, wiped and rebooted nodes, mostly leaders. With 80 further quiet calls, or one of 150 devices |
+| mixed, overlap, node-disks | 3 + 1 or 3, and others | All kinds in turn; three independent series at once; lost majorities and all disks of a server. In the last two, wall clocks step within 25 minutes |
+| beside-old, upgrade | 3 or 4, with 5db3917 | Faults beside two servers of 0.3; a rolling upgrade of servers and nodes, the move to room version 4 during the calls, and then the town hall |
+
+**The checker can fail.** It finds each of 56 errors seeded in a record. It first missed a wrong count of a summary, because refused joins widened the permitted range. That rule is now strict.
+
+### Runs
+
+| Commit | Runs (profile and seed) | Result |
+| --- | --- | --- |
+| 0b833afd | Seed 1 of no fault, restarts, failovers, links, disks, beside-old, upgrade | Pass, after corrections of the checker |
+| 75fa2c2a | Seed 2 of restarts, links, long-cut, disks, failovers, mixed, hall, beside-old, upgrade | Eight pass. In restarts, the driver repeated an invite whose `ring_until` had passed, and took the refusal for success |
+| 75fa2c2a | Seeds 3 and 4 of small-calls, overlap, node-disks | Finding 11 in small-calls 4 |
+| f37a79cb | Seed 5 of failovers, small-calls, overlap, mixed, hall, disks, beside-old | Finding 11 in failovers |
+| fbe718b8 | Seeds 5 and 6 of failovers, restarts, links, for 110 s | Finding 11 in failovers 5, and finding 10 in restarts 5 and links 5 |
+| b3d89001 | Seed 7 of failovers, small-calls, overlap, node-disks, hall, upgrade, disks, links | Finding 10 in node-disks, and the second case of finding 9 in overlap |
+| 35aa5b0e | Seed 8 of no fault, restarts, long-cut, mixed, beside-old, failovers, overlap | Pass |
+| 7492e6be | Seeds 9 and 10 of small-calls, node-disks, overlap | Finding 12 in node-disks 10 |
+| de6ca8e8, with the fixes | Seed 11 of all but mixed, and the reproductions of findings 10 to 12 | Ten runs and the reproductions pass. In small-calls, a server elected a leader twice before any fault, and one read failed as `UNAVAILABLE`. Fourteen federations had just started on three cores, beside a run of CI, and `/readyz` timed out on every server of that run. So starvation is the likely cause, but it is not proved |
+| 0f60e303 | Seed 12 of small-calls, failovers, overlap, node-disks, restarts, links, upgrade, and the reproductions | Pass |
+
+None of the 74 runs lost an acknowledged event, or broke P1, P2, P4, P5, P7 or P9.
+
+### Findings
+
+9. **`WatchRosters` reported live members as `ENTRY_EXPIRED` after a disk loss.** With 2,000 devices and 2,000 packets a second, a stream named about 640 as absent, and 1 s later expired about 530 of them, which then resumed.
+   A script for a bug of release 0.2 showed it in 4 of 4 runs, and in 0 of 2 on release 0.3. [Fixed](../../bugs/api/watch-reports-expiries-and-absences.md), and the script passes.
+   In a second case, seen once after an outage of 40 s, a stream gave a silent absent member `ENTRY_EXPIRED`, and never its leave. That is fixed too, and has not recurred.
+10. **A membership that was dropped with `CALL_ENDED` returned** (P3). A moderator set `join_call_level` and reset it while the member's server was paused or cut off. `GetMembershipStates` gave the reason, then none, and then
+    listed the member. After a ban and an unban it stays ended. [Fixed](../roster/stage.md).
+11. **A failover of the caller's server ended a ring,** if the invitee's server had been in the room, and an earlier invite had been withdrawn since. [Fixed](../roster/invitations.md).
+    The first case ended only 1.4 s early. The wrong guess was a conservative age on the new link, and the rule got 3 s of tolerance. The next ring ended 18 s early, and the tolerance is gone.
+12. **A server that started from a snapshot refused an invitee for good,** although the invite was mirrored. It answered a waiting bootstrap from its old state, just before its replay ended. Release 0.3 does the same. A lost ban
+    admitted nobody. [Fixed](../failures/mirror-recovery.md).
+
+Two observations broke no promise. `WatchEvents` omits a guest's ban, which is no control event. A knocker whose node was paused learnt of its admission 12.5 s late, since a knock has a timeout and no probe.
+
+### Relaxed rules
+
+| Rule | Why the text permits it |
+| --- | --- |
+| A removal dates a leave only once the home server or its devices show it | A leave is recorded when its home server commits it, and a ban does not cross a cut. Other rules time the removal from its receipt |
+| A kick across a cut may end a join that was requested after its receipt | The two are concurrent, and the more restrictive wins. `RemoveFromCall` and `EndCall` have no such exception |
+| A banned device may first get `LEASE_EXPIRED` | The [rule for backlogs](../../../internal/core/README.md#backlogs). Its rejoin was refused |
+| `RemoveFromCall` may fail as `NOT_FOUND` | Only for a user who has no membership that the server must list. It had been kicked |
+| `WatchEvents` need not have floors, silences and guests' bans | It promises call entries, leaves and control events |
+| Final heads may differ by an event that was written during the final reads | A device becomes a listener a minute after it stops speaking |
+| An unmirrored write may be lost with its disk; a first roster just after a cut may list a leaver; rosters may be late after a start from an old disk | Stated limits, and finding 4. Only the second occurred: 12 times |
+
+The checker's other errors: it took a hang-up's receipt for the reason of a lease that had expired before, and expected a knock to be listed after its decision.
+
+Not covered: power loss, overload, thin links, calls of over 150 devices, the TypeScript SDK, load balancers for devices, OIDC, LiveKit, retention, changes of the directory, hostile servers, and two disks lost together.
+The SDK of release 0.3 only ran one call, and was refused by name on a stage.
+
+### The reproductions of earlier releases
+
+The 103 scripts that reproduce bugs of releases 0.2 and 0.3 ran on 0b833afd, six at a time on three cores and beside other runs: 89 passed, 5 failed and 9 could not run. Those 14 were then examined with little or no other load, on 5d1497ad or later.
+
+| Script | First result | Cause | Then |
+| --- | --- | --- | --- |
+| Slow resumes after a disk loss | Failed | Finding 9 | Passes since its fix. Senders are still muted, as on release 0.3 |
+| A silent listener delays an unmute | Failed: 4.76 s | It calls `Update`, which waits by design | A copy with `StartSpeaking` and `DecryptOrHold` passes: under 0.01 s, and no frame lost |
+| Source affinity keeps a hung node | Failed | The manual now forbids that configuration | A copy with the manual's algorithm and check interval passes |
+| A first join after 15,000 past members | Failed: 10.18 s of 10 | It uses `JoinRoom`, and shared its cores | 8.83 s alone. With past attendees instead, 0.13 s |
+| `rollcall join` with 40 senders | Failed | Probably the shared cores | Passes |
+| Three that need `nft`, `rclone` or a package registry | Could not run | The environment | Pass |
+| Two that need a pair of servers without a link | Could not run | [Three mirrors](limit-review.md#ported-reproductions) | Copies with eight servers pass |
+| Three that need a mirrored ban while a mirror is down | Could not run | The write quorum | Copies without that precondition pass |
+| A rollback to release 0.1 | Could not run | That release is refused as a peer | Not repeated |
