@@ -2,6 +2,11 @@
 
 A model that wrote none of this code tried to refute it. The tables say which conclusions rest on a run and which on reading.
 
+## The one fault
+
+The marks of [a call that is closed and opened again](../roster/stage.md#a-call-that-is-closed-and-opened-again) made a third server report a live, later joiner as `CALL_ENDED` (P6).
+It had not done so in 5 of 5 runs before them. The test of that case looked only at the final rosters. It now counts removals, and another server's mark applies only to an entry that is not published.
+
 ## Cryptography
 
 No fault was found in `internal/x25519`, its use in the key ring, or the TypeScript SDK's batches. The processor had AVX-512 IFMA.
@@ -28,6 +33,8 @@ The four objections to its design hold no fault.
 | The TypeScript SDK drops the source's keys | By reading: it detaches only in a task behind the source's last frame |
 | A hung dial delays a failover's | A failure closes it first, which `move.test.ts` already tested |
 
+By reading, an edge's own resume at a new leader bypasses the age limit of `is_move`, as it must, and the target's keep-alives are sent together with the source's, so they extend no lease further.
+
 A node of release 0.3 states no load, so it counts as idle. By reading, the core refuses a resume from it before it displaces the source, since that node cannot enforce a stage.
 
 ## Not refuted
@@ -43,6 +50,10 @@ A node of release 0.3 states no load, so it counts as idle. By reading, the core
 | The unreachable list | By reading: it omits only linked servers, and a silent link ends after 3 s |
 | The log filter | By reading: it reads no room ID in a create event, but no control event is ever deleted. A malformed event takes the decoding path |
 | A join's deferred signature | By reading: each read of the store finishes the signatures first, and a batch with a pending one fails |
+| A renewal that an idle peer no longer returns | By reading: an unknown date expires no entry, as on a server without peers. Neither release reads its `log_index`, so no evidence of a rollback is lost |
+| A bootstrap before the replay | By reading: every loaded room decides again when the replay ends |
+| A hidden sender's keys, the leaves of absent members in a stream, rings of a later invite | By reading: the keys still stop decrypting after 5.5 s, and an absent member stays awaited until its resume or stored leave |
+| A relay's offer to a starting server | By reading: a live target is offered after its next heartbeat |
 | Shared ticks, the packet budget, the thread's priority | By reading: they change when work runs, and no decision about a member. The runtime starts no thread from a locked one, so none inherits the priority |
 
 ## Changed tests
@@ -51,6 +62,7 @@ Two expectations accept more than before.
 
 - **`falsely_mirrored`** lets data reach a paused mirror when it resumes. The sockets do carry that data, and the promise has no narrower wording. Two new cases pin the boundary.
 - **A frame without the right to send** was refused at once, and now decrypts if the right arrives within 1 s. The tests of both SDKs pin that second. A receiver cannot tell such a frame from one that the network delayed, so it gives a modified SDK nothing.
+  No frame decrypts while the receiver's roster has its sender as only prepared (P9), and the refusal broke P5.
 
 The others are as strict or stricter.
 
@@ -63,6 +75,7 @@ The others are as strict or stricter.
 | A move in the checker | It leaves no record, and so begins no allowance. P8 exempts the device only for the node that it uses |
 | The redirect's tests, and that of a resume in a late queue | They went with their mechanisms. The limit of 200 ms for a steered join became a count of the joins that the leader serves |
 | `pairwise.test.ts`, `lobby.test.ts` | They count the same agreements in `deriveBits` |
+| Merged and renamed test files | A comparison of all test functions and their build tags shows none lost. The merge of files removed no line of a test |
 | The limit of resident huge pages | It is still 256 MiB |
 | `docs/promises.md` | Links and line breaks, a new section on failures, and P8 in the wording of the requirements |
 
