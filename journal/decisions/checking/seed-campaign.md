@@ -105,6 +105,34 @@ No run had `blocked_device_removed`. Each seed below passes with its fix.
 
 The resident who ignores the stage gets no ticket, because its proxy serves only WebSockets, and no ticket is requested from a server with a clock skew.
 
+## Seeds from 810000
+
+These ran on five cores while the takeover, the rosters and the steering changed, so each campaign took the newest commit. **No schedule reached 1,000 seeds.** `TestNodeSchedules` passed 466 of 466.
+One seed of all 33 schedules costs about 115 core-seconds, and one of `TestNodeSchedules` 5. The join order has four runs for each seed, and the failover series two.
+
+| Commit | Schedules | First seed | Runs passed | Runs failed |
+| --- | --- | --- | --- | --- |
+| 0b833afd | 30 for two seeds, then 10 | 810000 | 1,595 | 5 |
+| f214a744 | 32 | 812000 | 1,334 | 1 |
+| 9645594f | 12 | 813000 | 690 | 0 |
+| f37a79cb | 20 | 814000 | 1,838 | 1 |
+| b36b1a57 | 18 | 815000 | 1,001 | 1 |
+| 08e6965e | 12 | 816000 | 879 | 0 |
+| 0f60e303 | All 33 | 817000 | 1,302 | 0 |
+
+| Seed | Violation | Cause |
+| --- | --- | --- |
+| Overlapping 810000 | `roster_unavailable` for 12.3 s after a start | **Fixed.** After a disk loss, `WatchRosters` waited for the leaves of the devices that never resume, and a failover delays those by 3.5 s. The wait now ends with the grace period itself. |
+| Short pauses 810001 | `falsely_mirrored` | **Fixed** in [the checker](../../bugs/tests/test-review.md#a-third-review-of-the-checker-the-promises-and-the-scenarios). |
+| Low thresholds 810026 | `ghost` | A fired lease was lost with its only copy, and a crash and a slow load followed. It passed 16 repetitions, so the path to the device is not confirmed. |
+| Found by reading for that seed | A fired lease was resumed (P3, P4) | **Fixed.** The end of a slow load cleared the disk's mark of a loss, because a full renewal had preceded it, although that room's members were undecided. One more crash forgot the loss: `TestSlowLoadBetweenTwoCrashesForgetsNoDiskLoss`. My first fix also let a load prolong the time for reporting departures, which a test forbids. |
+| Overlapping 810011 | `wrongful_leave` | A node was rolled back while two of five were away, and the server was out for 32 s. The promises allow a rejoin after such a disk loss. The checker counts only a node's wipe as one, and was left so. |
+| Coincident 810074 | `blocked_device_removed` | The stated limit. |
+| Slow takeover 936002, from another campaign | The same | Two of three voters died, and the device was stalled for 9.7 s after their return. Neither P6 nor P8 covers it, but the rule does not ask for a majority. |
+| Large calls 812024 | `not_mirrored` | The round trip rose from 120 to 900 ms during 170 joins. With the mirrors' lane outside the link's window the seed passes 2 of 2 runs, and otherwise none. That was not kept, since the lane would then queue ahead of events on a thin link (P1). |
+| Coincident 814002 | `key_used_after_leave`, also at 0b833afd | A wipe came 28 ms after a ban's commit, before any server or device had it, and the device resumed. That is [a stated limit](../../../test/known-issues/short-outage-loses-a-removal). With device latencies of at most 25 ms instead of 30, the seed passes. |
+| Low thresholds 815041 | `rosters_disagree` for 15 s, in 3 of 32 repetitions, one of them at 0b833afd | **Not traced.** The home server was in a crash loop with slow loads. A server that started meanwhile lacked one member, which two others showed until 96 s. |
+
 ## Injected load delays
 
 Seed 8 of `TestLowThresholdSchedules` failed about one run in ten with `P3.member_missing`, once schedules drew past members. That schedule delays each step of a load by up to 100 ms, and a room with
