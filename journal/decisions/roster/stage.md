@@ -90,7 +90,23 @@ And another server hid for good a member that its home server had spared, so it 
 
 A review of the code found that the marks had made a third server end that spared member, which it had not done before in 5 of 5 runs. Another server's mark now applies only to an entry that is out of the published roster.
 
-**What remains.** A third server on the joiner's side of the cut cannot date the join. If it publishes its roster between the two events, it reports that member as ended for those 5 s; that was not run. The marks are in memory, so a server that restarts before the leave can show the member once more.
-So does a demotion and a promotion in a closed call, both during the cut. The last two were not run.
+**What remains.** Three cases were first found by reading. Each then failed in the simulation, and so did a fourth. In all, a device adds a membership again after `CALL_ENDED`.
 
-**Tests.** `reopened_call_test.go`.
+| Case | The membership afterwards |
+| --- | --- |
+| [A third server gets the closing and the opening apart](../../../test/known-issues/late-closing-ends-a-later-joiner), and the join follows both | Stays |
+| [A server restarts](../../../test/known-issues/restart-returns-an-ended-member) before the leave, and so loses its marks | Ends with its leave |
+| [A demotion and a promotion](../../../test/known-issues/promotion-returns-an-ended-member) in a closed call, both during the cut | Stays |
+| A closing and a promotion, both during the cut (the same test) | Stays |
+
+They have one cause: a server gives a final reason for another server's entry, from a state that can be reversed before the home server sees it. These options were judged by reasoning, and none was built.
+
+| Option | Result |
+| --- | --- |
+| Rebuild the marks when a room loads | Only the restart. No entry is published then, so each load would hide a spared joiner for 5 s. |
+| Mark at a demotion too, and ignore later promotions | Only the promotions. A demotion needs a date, and the `join_call_level` of its own time: otherwise a demotion in an open call can end a member after a later closing. |
+| Keep another server's entry unconfirmed until its leave arrives, as `parentWait` does, and hide it as `ENTRY_EXPIRED` after a timeout | It should cover all four, keep `CALL_ENDED` in a normal closing, and make the marks on other servers' entries unnecessary. But an SFU evicts only for a final reason, so it would keep the members of a silent or malicious server. Rosters would also drop them later by that timeout. |
+
+The last is the one to try. It changes what a closing guarantees to an SFU, so it needs a design for that and a seed campaign first.
+
+**Tests.** `reopened_call_test.go`, and `known_issues_test.go` for what remains.
