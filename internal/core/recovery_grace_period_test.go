@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
 )
@@ -337,6 +338,37 @@ func TestWatchReportsTheLeaveOfAnOwnMemberOfALoadingRoom(t *testing.T) {
 		})
 		if !slices.Equal(reasons, []pb.LeaveReason{pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED}) {
 			f.t.Errorf("the member's changes are %v, expected one LEASE_EXPIRED", reasons)
+		}
+	})
+}
+
+func TestWatchBeginsInTimeWhileResumesExtendTheGracePeriodOfARestore(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		f.servers["b"].join("remote", roomID)
+		var devices []*testDevice
+		for index := range 400 {
+			devices = append(devices, a.join(fmt.Sprint("u", index), roomID))
+		}
+		missing := a.join("missing", roomID)
+		time.Sleep(2 * time.Second)
+		record := wire.Encode(&pb.LogRecord{Events: listSigned(a.listHistory(roomID))})
+		a.restartWithEmptyDisk()
+		ctx, cancel := context.WithTimeout(context.Background(), limits.ConvergenceTimeout)
+		defer cancel()
+		must(0, a.engine.Replay(record))
+		time.Sleep(limits.GracePeriod - time.Second)
+		for _, device := range devices {
+			device.connect(true)
+		}
+		var isNamed bool
+		_ = a.engine.WatchRosters(ctx, nil, func(response *pb.WatchRostersResponse) error { // It ends with ctx.
+			isNamed = isNamed || slices.ContainsFunc(response.AbsentMembers, func(absent *pb.RosterChange) bool { return absent.UserId == missing.userID })
+			return nil
+		})
+		if !isNamed {
+			f.t.Errorf("no stream has named the absent member %v after the start", limits.ConvergenceTimeout)
 		}
 	})
 }

@@ -66,9 +66,11 @@ func (m *Machine) IsGraceProlonged() bool {
 	return max(m.graceEndsAt, m.lastProbeDeadline).Sub(m.graceStartedAt) > limits.ConvergenceTimeout
 }
 
-// AwaitsResumes reports whether a grace period runs for any device. The credit of a failover does not count, since it
-// delays only the leaves (P6), and gives the rosters no more time to agree (P8).
-func (m *Machine) AwaitsResumes(now clock.Time) bool { return now < m.graceEndsAt || m.HasProbes(now) }
+// AwaitsResumes reports whether the grace period runs without any extension. An extension delays only the leaves (P6), and
+// gives the rosters no more time to agree (P3).
+func (m *Machine) AwaitsResumes(now clock.Time) bool {
+	return now < m.getResumeDeadline(m.graceStartedAt, limits.GracePeriod)
+}
 
 // GetGraceStartTime identifies the latest grace period.
 func (m *Machine) GetGraceStartTime() clock.Time { return m.graceStartedAt }
@@ -119,7 +121,7 @@ func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, canListUnr
 	switch {
 	case isUnexpired && (absence == roster.Overdue || canListUnresumed):
 		return roster.AudienceAll
-	case isUnexpired || now < m.getResumeDeadline(m.graceStartedAt, limits.GracePeriod):
+	case isUnexpired || m.AwaitsResumes(now):
 		return roster.AudienceDevices
 	default:
 		return roster.AudienceNone

@@ -75,8 +75,8 @@ func (t *Table) canListUnresumed(r *replication.Room) bool {
 }
 
 // RequireRoster fails while the API would omit members of r that are expected back within seconds. With needsWholeRoster, it
-// fails until each member that the API cannot list has resumed or expired. So it does in the grace period after a disk loss,
-// in which the API cannot list them.
+// fails until each member that the API cannot list has resumed or expired. So it does in the first grace period after a disk loss,
+// in which a resume may also restore a lost join.
 func (r *Room) RequireRoster(needsWholeRoster bool) error {
 	t := r.table
 	if !t.Calls.HasUnresumedMember(r.Call) {

@@ -18,3 +18,6 @@ They returned that date, so the server took all its entries for expired, and `Ge
 (`TestOldRenewalOfAnIdlePeerExpiresNoMember`). One of release 0.3 still returns any.
 
 A stream that opened while the room was loading also gave `ENTRY_EXPIRED` for the leave of an own member that no roster had shown. It now reads the stored leave (`TestWatchReportsTheLeaveOfAnOwnMemberOfALoadingRoom`).
+
+**A stream that began too late.** In a run of `peak-faults`, a wiped server with 11,500 devices began its streams 10.7 s after its start, against P3's 10 s: 1,822 violations. They waited for the grace period, which its resumes had extended.
+They now wait for its first 9 s only, and name the rest as absent (`TestWatchBeginsInTimeWhileResumesExtendTheGracePeriodOfARestore`). The resumes were slow because the packet budget had fallen to 5,760 a second at the start; that is untraced.
