@@ -53,6 +53,7 @@ A node of release 0.3 states no load, so it counts as idle. By reading, the core
 | A renewal that an idle peer no longer returns | By reading: an unknown date expires no entry, as on a server without peers. Neither release reads its `log_index`, so no evidence of a rollback is lost |
 | A bootstrap before the replay | By reading: every loaded room decides again when the replay ends |
 | A hidden sender's keys, the leaves of absent members in a stream, rings of a later invite | By reading: the keys still stop decrypting after 5.5 s, and an absent member stays awaited until its resume or stored leave |
+| Streams that begin 9 s after a restore | By reading: a stream names each stored member that has yet to resume as absent. A lobby's roster omits those members from then on, as without a disk loss |
 | A relay's offer to a starting server | By reading: a live target is offered after its next heartbeat |
 | Shared ticks, the packet budget, the thread's priority | By reading: they change when work runs, and no decision about a member. The runtime starts no thread from a locked one, so none inherits the priority |
 
