@@ -73,3 +73,32 @@ renewal a second for each peer with which it shares a room, so the federation's 
 
 The town hall's join p99 was 228, 573, 774 and 545 ms (seeds 266, 296, 298 and 302), at 14.6 to 15.4 cores. With servers 4 to 9 on machines of 4 cores it was 1,204 and 959 ms
 (seeds 402 and 404), and nearly every slow join waited for a garbage collection on one of those servers.
+
+## Release 0.2
+
+These runs are of release 0.2. [Reports](../../reports/) has those of `peak-faults`.
+
+| Scenario | Runs | Result |
+| --- | --- | --- |
+| `busy-hour`, 11 machines | 3 | No violation and no shed join. Join p99 of assemblies 1.1 to 1.6 s. |
+| At twice its arrival rate, on one machine | 3 | No violation and no shed join. The slowest join took 2.1 s. |
+| With server 0 held to a quarter of its 1.44 cores until 105 s, on one machine | 3 | No violation. New joins were back to normal after 10 s. Those that had backed off needed up to a minute, and about 630 left before their turn. |
+| `busy-hour-crash`, 11 machines | 3 | No violation, no frame withheld, and every join complete. Rosters agreed 3.2 to 3.3 s after the restart. |
+| `busy-hour-small` and its crash, at 10,000 packets a second | 3 each | No violation, and every join complete. |
+| The same at 5,000 | 3 each | No violation. Up to 660 joins were shed, and up to 7 of those devices left before their turn. |
+| `peak-faults`, 48 machines | 3 | No violation, and no settled sender muted. Rosters agreed at most 6.1 to 8.4 s after a fault. 2 to 6 devices left before their join completed. On machines of 4 cores, an earlier commit failed by far. |
+| `partition`, 4 machines | 3 | No violation. Rosters agreed at most 0.9 to 1.5 s after a cut of 90 s. |
+| 16 power cuts and 8 partitions of single nodes | 1 | No violation, with 4,300 devices on two servers of three nodes and one of one. |
+
+The runs below are of release 0.2, and `join-storm` [of a build of 0.3](cost-of-the-fixes.md).
+
+| Scenario | Result | Target |
+| --- | --- | --- |
+| `peak-mobile`, 48 machines, 1 run before the final join path | No violation. Town hall join p50 473 ms, **p99 1,172 ms** | 550 ms |
+| `broadcast`, 48 machines, 1 run before the final join path | **Fails**: 2 missing keys (P5). Join p50 127 ms, p99 1,393 ms. On 12 machines the generator was 17 s late, and failed it too. | p99 500 ms |
+| `join-storm`, one machine, 3 runs | No violation. Join p50 86, 81 and 80 ms, p99 610, 418 and 430 ms | |
+| `one-server`, 3 machines of 8 cores, one run each | Join p50 2.9, **7.7 and 10.6 ms**; p99 7.4, **17.9 and 25.5 ms** | 4 and 15 ms |
+| `busy-hour-small` without a limit, 1 run | Server 0 sent **1.21 million** packets | 1 million |
+| `go test ./internal/edge -run '^$' -bench Rotation -cpu 4`, 3 runs | 2.1 to 2.2 million deliveries a CPU-second, without TLS and system calls | 1 million |
+
+`million` and `soak` have [last run](earlier-measurements.md) before version 0.1. A server's cost then followed its own devices, and did not grow with the federation up to 100 servers.

@@ -144,3 +144,19 @@ Joins took 6.4 to 8.6 s at p99 in the failover, and 0.9 to 2.6 s outside it. I e
 ## What do the other scenarios give on the final code?
 
 None fits one machine. `peak` runs beside release 0.3 on the same machines. `national` runs once more, now that a starved host knows the leaders in advance. `soak` gets two machines for its hour, so that no build disturbs it.
+
+| Scenario, commit, seed, machines | Violations | Observed |
+| --- | --- | --- |
+| `peak`, release 0.3, 9405, 42 | **2** missing keys | Two server machines stalled for up to 180 ms and retransmitted. No figure; its readings were hall p50 135 ms and p99 4,424, meetings 74 and 2,507, 27.3 KB/s, 11.0 cores, 660 MiB |
+| `peak`, 2e501a21, 9405, the same | 0 | Hall p50 151 ms, p99 561 ms. Meetings 70 and 214 ms. 14.3 KB/s, 9.1 cores, 481 MiB. [The phases](where-the-time-goes.md#after-the-changes) |
+| `national`, 2e501a21, 9407, 114 | 0 | Generator lag 10 ms at p99. Failover: p99 3.7 to 6.3 s, max 8.7 s, gap up to 1.9 s, adoption 6.2 s. Otherwise p99 0.91 to 1.04 s, but 1.4 s in the calls of 1,000 and 1.6 s in that of 20,000. 744 joins shed. 64 cores |
+| `big-city`, 2e501a21, 9408, 42 | 0 | Gap up to 1.03 s. Joins in the first failover: p99 1.0 and 1.7 s. In the second, a pause: 3.4 and 4.0 s, max 5.2 s. 4,202 unplanned reconnections, untraced; one machine had five servers or nodes |
+| `soak`, 2e501a21, 9406, 2 | Not finished | I ended it after 10 minutes, to keep the machine time for a second `national`. The next row's failure then needed that time |
+| `peak-faults`, 8fed59a1, 9410, 36 | **1,822** | The wiped server [began its roster streams after 10.7 s](../../bugs/api/watch-reports-expiries-and-absences.md) |
+| `peak-faults` with that fix, 9410, the same | 0 | That server's resumes were as slow as before. Rosters agreed at most 11.1 s after a fault. Four joins were incomplete, and excused by the faults. 1,738 unplanned reconnections, against none before; untraced |
+| `peak-lobby`, 8fed59a1, 9411, 36 | 0 | Hall p50 100 ms, p99 277 ms. Meetings 64 and 172 ms. 14.2 KB/s, 9.3 cores |
+| `address`, with that fix, 9413, 31 | 0 | Join p50 582 ms, p99 1,073 ms. A listener 1.0 KB/s, a sender 62 KB/s. 22 cores |
+| `site-loss`, with that fix, 9412, 33 | 0 | No figure: the generator was 43 ms late at p99, and one load machine lost 82% of its time. Its readings were gap 1.5 s, failover p99 6.8 to 8.0 s and max 10.8 s, **no better than before**. Adoption 5.9 s |
+| `peak`, with that fix, 9414, 36 | 0 | Hall p50 118 ms, p99 315 ms. Meetings 68 and 217 ms. 14.5 KB/s, 8.7 cores, 481 MiB |
+
+`national` has thus passed on one seed, and not on two.

@@ -49,3 +49,41 @@ I infer that an idle virtual core is slow to wake: three round trips of 2 ms too
 **Why the last were last.** In the meetings, a slower machine: the three servers with the most slow joins were on machines that lost 39 to 62% of their runnable time, and four load machines
 of 15, which lost 53 to 65%, had 57% of those joins. In the hall, more work on such machines: 19 of the 21 slowest joins came after 150 s, with over 1,300 members, and their roster alone took 130 ms.
 Only one was early enough to be a server's first join, which the limit takes for the worst case.
+
+## After the changes
+
+Commit 2e501a21, seed 9405, on 14 and 28 other machines. There was no violation, and the generator was 3.9 ms late at p99. Since the first table, a joiner's key agreements are vectorised and parallel,
+a late first key gets its own write, and the servers wake less often.
+
+| Phase | Hall: typical | p99 | Median of the slowest 1% | Meetings: typical | p99 | Median of the slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Connected, and the request sent | 15 | 131 | 50 | 11 | 70 | 68 |
+| Roster received | 41 | 285 | 155 | 16 | 108 | 125 |
+| Keys received from half of the servers | 109 | 379 | 324 | 60 | 167 | 207 |
+| From 90% | 127 | 459 | 512 | 70 | 213 | 260 |
+| From the last | 148 | 552 | 624 | 70 | 213 | 260 |
+| Own key delivered on half of the servers | 95 | 413 | 396 | 38 | 147 | 181 |
+| On 90% | 108 | 460 | 511 | 44 | 170 | 214 |
+| On the last | 124 | 520 | 599 | 44 | 170 | 214 |
+| **The whole join** | **150** | **563** | 657 | **70** | **214** | 260 |
+| Times the limit | 2.1 | 4.5 | | 1.1 | 1.8 | |
+
+| Share of the machines' time, from 105 to 200 s | Computing | Kernel | Waiting for the disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- |
+| Servers | 3 to 11% | 9 to 21% | 0 to 2% | 1 to 19% | 57 to 83% |
+| Devices of the meetings | 6 to 9% | 10 to 13% | 0 | 3 to 28% | 53 to 80% |
+| Devices of the filling hall | 8 to 10% | 9 to 11% | 0 | 4 to 39% | 43 to 78% |
+
+Of the servers' own CPU time, 26% was system calls, 17% the Go scheduler, 8% garbage collection and 6% the event loop.
+
+**The hall was slower than before.** Three of its six load machines lost 56 to 68% of their runnable time, against one above 35% in the first run, and a hall's join waits for all six. Even the time to connect, which no change touched, doubled at p99.
+The slowest joins were bunched: 21 of 21 in the hall and 186 of 207 in the meetings began within three spans of 5 s, and two servers' machines stalled for 70 to 80 ms.
+In a second run, on seed 9414, the hall's load machines lost 10 to 38%. Its joins took 118 ms at p50 and 315 at p99, and the meetings' 68 and 217. So the medians gained 10 to 15 ms, and **the tails nothing**.
+
+## What stands in the way
+
+- **The hall's tail** follows the slowest of the 20 or so machines that a join touches. On one idle machine, `join-storm` fills the same hall with a p99 of 124 to 138 ms, against 182 to 185 in release 0.3.
+  So these machines cannot show whether the target of 170 ms is met, nor what a change of 20 ms gains.
+- **Server CPU time and memory** have [flat profiles](server-cost.md).
+- **A large server's failover** is bound by [one event loop's adoption](../failures/takeover.md#a-federation-of-120-servers) of 15,000 rooms, 6.2 s in `national`: 2.0 s of finalisations, 1.5 s for the edges and 1.2 s for the peers.
+  Only followers that build the rosters themselves, or several loops, would remove that.
