@@ -1,4 +1,4 @@
 package limits
 
-// ProtocolVersion is the LinkHello.protocol_version of this release. That of release 0.3 is 0.
-const ProtocolVersion = 1
+// ProtocolVersion is the LinkHello.protocol_version of this release. That of release 0.4 is 1.
+const ProtocolVersion = 2
