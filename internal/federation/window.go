@@ -171,7 +171,8 @@ func (w *sendWindow) endBatch(now clock.Time) int64 {
 		return 0
 	}
 	flightSize := w.getFlightSize()
-	isDrained := w.isDraining && w.getWindowedFlightSize() <= w.getShare(minWindowSize)
+	// A backlog keeps laneReserve and a frame header in flight during a drain, so the limit is not divided by shareCount.
+	isDrained := w.isDraining && w.getWindowedFlightSize() <= minWindowSize
 	w.probes = append(w.probes, probe{
 		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), ackedKeySize: w.acked[LaneKeys], isBaseline: flightSize <= laneReserve || isDrained,
 		exceedsInitialWindow: (w.size > w.getShare(initialWindowSize) || w.keyWindowUntil != 0) && w.getWindowedFlightSize() > w.getShare(initialWindowSize)+laneReserve,

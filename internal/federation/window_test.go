@@ -48,3 +48,29 @@ func TestPunctualAcknowledgementsOpenTheWindowToTheRateTimesTheTargetDelay(t *te
 		t.Errorf("the window has %d bytes, expected %d", w.size, expected)
 	}
 }
+
+func TestBackloggedLinkEndsItsDrainWithinThreeRoundTrips(t *testing.T) {
+	const roundTrip = 50 * time.Millisecond
+	for _, shareCount := range []int{0, 1, 2, 3, 5, 32} {
+		for _, messageSize := range []int{1, 60, 1 << 20} {
+			s, now := &session{peer: &peer{}}, clock.Epoch.Add(time.Minute)
+			s.window.setShareCount(shareCount)
+			s.window.ackedProbeCount, s.window.isDraining = 1, true
+			for range 1 + (256<<10)/messageSize {
+				s.enqueueMessage(LaneKeys, outboundMessage{payload: make([]byte, messageSize), queuedAt: now})
+			}
+			for range 3 {
+				s.outbound[LaneKeys].consumedCost = s.outbound[LaneKeys].begunCost
+				s.appendLane(nil, LaneKeys, maxBatchSize, now)
+				if err := s.window.observeAck(s.window.endBatch(now), now.Add(roundTrip/2), now.Add(roundTrip)); err != nil {
+					t.Fatal(err)
+				}
+				now = now.Add(roundTrip)
+			}
+			if s.window.isDraining || s.outbound[LaneKeys].getLength() == 0 {
+				t.Errorf("shareCount %d, messageSize %d: isDraining is %t with %d queued messages, expected false with a backlog",
+					shareCount, messageSize, s.window.isDraining, s.outbound[LaneKeys].getLength())
+			}
+		}
+	}
+}

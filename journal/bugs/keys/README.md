@@ -15,3 +15,4 @@
 - [A receiver's rejoin reset its replay windows](rejoin-resets-replay-windows.md)
 - [A restarted server made a sender switch to a key that a resuming device lacked](report-before-the-rosters.md)
 - [Devices were sent the addition of a member that had left](stale-additions.md)
+- [A busy key link never left its drain](key-link-never-leaves-its-drain.md)
