@@ -55,6 +55,8 @@ type Leadership struct {
 	proposedCount, appliedCount   uint64
 	readCount, confirmedReadCount uint64
 	waiters                       []waiter
+	// heartbeatAnswers has the messages that deferHeartbeatAnswer has kept, by node ID.
+	heartbeatAnswers map[uint64]*raftpb.Message
 }
 
 // waiter is a call of Commit or Confirm, which returns when the counts have been reached.
@@ -65,6 +67,7 @@ type waiter struct {
 
 func (n *Node) startLeadership() {
 	l := &Leadership{IsIntact: n.guard.isVerified, GroupID: n.log.state.GroupId, PreviousLinkIncarnation: n.linkIncarnation, node: n, term: n.group.Applied.Term}
+	l.heartbeatAnswers = map[uint64]*raftpb.Message{}
 	l.hasContinuousMajority = n.coversContinuousMajority()
 	n.guard.isContinuous = n.guard.isContinuous && l.hasContinuousMajority
 	n.updateMarker()

@@ -281,6 +281,7 @@ func (n *Node) tick() error {
 		}
 	}
 	if n.tickCount%heartbeatTickCount == 0 {
+		n.stepHeartbeatAnswers()
 		n.sendReports()
 	}
 	n.publishStatus()

@@ -52,3 +52,4 @@
 - [With fsyncs of over 2 s, no leader was ever elected](specs-slow-disk-no-election.md)
 - [Two nodes on different branches of the log gave a false reason for their wait](two-branches-without-a-majority.md)
 - [After the removal of one of three nodes, neither other node could start](two-nodes-cannot-restart.md)
+- [One paused follower cost the leader gigabytes and its leadership](paused-follower-floods-the-leader.md)
