@@ -27,7 +27,7 @@ type JoinOptions struct {
 	// ApplicationData is at most 256 bytes that all members and their servers can read.
 	ApplicationData []byte
 	// PrefersSummary limits a listener's roster to the senders, the moderators, recorders and itself; see GetRosterSize and QueryRoster.
-	// The roster is whole from the moment the device is a sender, and on a server of release 0.3.
+	// The roster is whole from the moment the device is a sender.
 	PrefersSummary bool
 	// OnMessage gets the other members' messages, one at a time and on a goroutine of its own. Their senders get a receipt
 	// after it has returned. Without it, they get MessageUnsupported.
@@ -61,10 +61,8 @@ type Call struct {
 	rejoinContext []byte
 	// lobby is set from Client.OpenLobby to the first snapshot.
 	lobby *lobbyRoom
-	// welcomed is the connection of the last Welcome, which had hasLobbies.
-	welcomed      *connection
-	hasLobbies    bool
-	hasSFUTickets bool
+	// welcomed is the connection of the last Welcome.
+	welcomed *connection
 	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is when it last refused one since
 	// it last accepted one, or zero, and tokenRefusalDuration how long it has been refusing them.
 	wasWelcomed          bool

@@ -68,8 +68,6 @@ type Diagnostics struct {
 // diagnostician is the part of a Call that explains missing media. The call's mutex guards it.
 type diagnostician struct {
 	diagnosed *Call
-	// hasPinReports is that of the last Welcome.
-	hasPinReports bool
 	// reportedHandles is the PinReport that the server has. mayNeedPinReport is set when the rejected members may differ from it.
 	reportedHandles  []uint32
 	mayNeedPinReport bool
@@ -196,7 +194,7 @@ func (d *diagnostician) observeChange(change RosterChange) {
 // sendPinReport tells the home server which members contradict a pin, if that has changed.
 func (d *diagnostician) sendPinReport() {
 	c := d.diagnosed
-	if !d.mayNeedPinReport || !c.isSynchronized || !d.hasPinReports {
+	if !d.mayNeedPinReport || !c.isSynchronized {
 		return
 	}
 	var handles []uint32

@@ -22,7 +22,7 @@ func TestWelcomeAddsOnlyURLsThatKeepTheTokenEncrypted(t *testing.T) {
 		{"https://removed.test"},
 		{"https://a.test/", "https://b.test:8443/calls/", "http://127.0.0.1", "http://c.test", "https://d.test?query", "e.test"},
 	} {
-		_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: &pb.Welcome{UserId: "@own:a.test", NodeUrls: nodeURLs, HasCrossOriginHealthCheck: true}}})
+		_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: &pb.Welcome{UserId: "@own:a.test", NodeUrls: nodeURLs, HasStage: true}}})
 	}
 	if urls, expected := call.client.addresses.ListURLs(), []string{"https://a.test", "https://b.test:8443/calls"}; !slices.Equal(urls, expected) {
 		t.Errorf("the URLs are %q, expected %q", urls, expected)

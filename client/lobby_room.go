@@ -25,8 +25,6 @@ const (
 	draftHandle = math.MaxUint32
 )
 
-var errNoLobbies = &ServerError{Code: pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, Message: "the server runs release 0.3, which shows a lobby no room"}
-
 // lobbyRoom is what a Lobby knows of its room, until the first snapshot of the call that takes it. The call's mutex guards it.
 type lobbyRoom struct {
 	call    *Call
@@ -80,10 +78,6 @@ func (l *lobbyRoom) sendRequest(now clock.Time) clock.Time {
 	}
 	if l.source != l.call.connection {
 		l.source, l.requestID, l.nextRequestAt = l.call.connection, 0, 0
-		if !l.call.hasLobbies {
-			l.err, l.nextRequestAt = errNoLobbies, never
-			l.call.notifyWaiters()
-		}
 	}
 	if now >= l.nextRequestAt {
 		l.call.request.id++
@@ -200,7 +194,7 @@ func (l *lobbyRoom) sendFirstKey(now clock.Time) {
 	}
 	c := l.call
 	l.draftRequestID = c.request.id
-	if !c.hasLobbies || c.welcomed != c.connection || !l.roster.GetHasNames() || !l.options.IsSender || !c.entry.IsSender || len(l.members) == 0 {
+	if c.welcomed != c.connection || !l.roster.GetHasNames() || !l.options.IsSender || !c.entry.IsSender || len(l.members) == 0 {
 		return
 	}
 	c.connection.flush() // The server commits the Join meanwhile.

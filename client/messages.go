@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,9 +22,6 @@ const (
 	minResendDelay, maxResendDelay = time.Second, 4 * time.Second
 )
 
-// ErrMessagesUnsupported means that the home server runs release 0.3.
-var ErrMessagesUnsupported = errors.New("the home server runs release 0.3, which has no messages")
-
 // MessageStatus is the outcome of a message for one recipient.
 type MessageStatus string
 
@@ -37,7 +33,7 @@ const (
 	MessageUnconfirmed MessageStatus = "unconfirmed"
 	// MessageAbsent is for a membership that is not in the call, or is the sender's own.
 	MessageAbsent MessageStatus = "absent"
-	// MessageUnsupported is for a member that takes no messages, or whose SDK or home server is of release 0.3.
+	// MessageUnsupported is for a member that takes no messages.
 	MessageUnsupported MessageStatus = "unsupported"
 	// MessageRejected is for a member that contradicts a pinned identity, or has an unusable key.
 	MessageRejected MessageStatus = "rejected"
@@ -51,10 +47,8 @@ type MessageResult struct {
 
 // messenger is the part of a Call that sends sealed messages. The call's mutex guards it.
 type messenger struct {
-	owner *Call
-	// hasMessages is from the last Welcome.
-	hasMessages bool
-	outgoing    []*outgoingMessage
+	owner    *Call
+	outgoing []*outgoingMessage
 	// lastSequence runs on through rejoins, so it never repeats under one key.
 	lastSequence        uint64
 	messageRequestCount uint32
@@ -146,8 +140,6 @@ func (m *messenger) advanceMessages(now clock.Time) (wakeAt clock.Time) {
 		case now >= message.deadline:
 			m.finishMessage(message, cmp.Or(message.lastRefusal, fmt.Errorf("the server has not answered within %v", limits.MessageTimeout)))
 		case !c.isSynchronized:
-		case !m.hasMessages && !isSealed:
-			m.finishMessage(message, ErrMessagesUnsupported)
 		case message.connection != c.connection || now >= message.retryAt:
 			m.messageRequestCount++
 			message.requestID, message.connection = firstMessageRequestID|m.messageRequestCount%firstMessageRequestID, c.connection

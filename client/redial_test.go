@@ -28,7 +28,7 @@ func recordHungDials(call *Call) <-chan string {
 // loseConnection ends a connection to https://a.test that has delivered welcome.
 func loseConnection(call *Call, welcome *pb.Welcome) {
 	lost := call.connection
-	lost.serverURL, welcome.UserId, welcome.HasCrossOriginHealthCheck = "https://a.test", "@own:a.test", true
+	lost.serverURL, welcome.UserId, welcome.HasStage = "https://a.test", "@own:a.test", true
 	call.connector.activateConnection(lost)
 	_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: welcome}})
 	call.connector.forgetConnection(lost, net.ErrClosed)

@@ -40,7 +40,7 @@ func (h *roomStateHolder) applyRoomState(state *pb.RoomState) {
 	}
 }
 
-// GetRoom returns the room's state. It is known once the call has joined, except on a server of release 0.3.
+// GetRoom returns the room's state. It is known once the call has joined.
 func (h *roomStateHolder) GetRoom() (state RoomState, isKnown bool) {
 	h.stateOwner.mutex.Lock()
 	defer h.stateOwner.mutex.Unlock()

@@ -165,7 +165,7 @@ func (a *authorizedClient) sendToAnyURL(request *http.Request) (response *http.R
 	}
 	if err == nil && isMethodMissing(response) {
 		response.Body.Close()
-		return nil, false, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("the server lacks %s, as release 0.3 does; upgrade it, or check its URL", request.URL.Path))
+		return nil, false, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("the server lacks %s; upgrade it, or check its URL", request.URL.Path))
 	}
 	return response, wasConnected, convertTransportError(request.Context(), err)
 }

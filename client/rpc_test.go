@@ -63,8 +63,8 @@ func TestWatchWithoutKeepAlivesEndsByName(t *testing.T) {
 		startedAt := time.Now()
 		for stream.Receive() {
 		}
-		if delay := time.Since(startedAt); delay > 4*time.Second || !strings.Contains(stream.Err().Error(), "release 0.3") {
-			t.Errorf("the stream ended after %v with %v, expected an error that names the release", delay, stream.Err())
+		if delay := time.Since(startedAt); delay > 4*time.Second || !strings.Contains(stream.Err().Error(), "not even a keep-alive") {
+			t.Errorf("the stream ended after %v with %v, expected an error that names the keep-alive", delay, stream.Err())
 		}
 	})
 }

@@ -19,7 +19,7 @@ const (
 	watchFailoverTimeout = 5 * time.Second
 )
 
-var errSilentWatch = errors.New("the server has sent nothing on the stream, not even the keep-alive of release 0.3 and later")
+var errSilentWatch = errors.New("the server has sent nothing on the stream, not even a keep-alive")
 
 // openWatch is RoundTrip for a watch, which fails as UNAVAILABLE when its server is silent. It can also end with errLostNode.
 func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request, serverURL string) (*http.Response, error) {

@@ -282,8 +282,8 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 
 func (c *Call) applyWelcome(welcome *pb.Welcome) {
 	err := c.client.confirmUserID(welcome.UserId)
-	if !welcome.HasCrossOriginHealthCheck { // Every server since release 0.3 sets it.
-		err = fmt.Errorf("server %.300q runs a release before 0.3, which this SDK does not support", welcome.ServerName)
+	if !welcome.HasStage { // Every server since release 0.4 sets it.
+		err = fmt.Errorf("server %.300q runs release 0.3 or earlier, which this SDK does not support", welcome.ServerName)
 	}
 	if err != nil {
 		// The Join was in the frame of the Hello, so the server has admitted the device.
@@ -298,9 +298,7 @@ func (c *Call) applyWelcome(welcome *pb.Welcome) {
 	c.client.addresses.SetNodeURLs(welcome.NodeUrls)
 	c.client.addresses.SetAnsweringNode(c.connection.serverURL, welcome.OwnNodeUrl)
 	c.wasWelcomed, c.tokenRefusedAt, c.tokenRefusalDuration = true, 0, 0
-	c.welcomed, c.hasLobbies, c.hasMessages = c.connection, welcome.HasLobbies, welcome.HasMessages
-	c.hasSFUTickets = welcome.HasSfuTickets
-	c.hasStage, c.hasPinReports = welcome.HasStage, welcome.HasPinReports
+	c.welcomed = c.connection
 	c.notifyWaiters()
 	if c.membership == nil && c.roomID != "" {
 		c.startMembership(welcome.UserId)

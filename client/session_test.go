@@ -216,9 +216,9 @@ func TestEndOfASilentConnectionDelaysNoDial(t *testing.T) {
 
 func TestOldServerIsRefusedByName(t *testing.T) {
 	call := newOfflineCall(t)
-	_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: &pb.Welcome{UserId: "@own:a.test", ServerName: "a.test"}}})
+	_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: &pb.Welcome{UserId: "@own:a.test", ServerName: "a.test", HasCrossOriginHealthCheck: true}}})
 	_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: call.request.id, Result: &pb.Reply_Receipt{Receipt: &pb.Receipt{}}}}})
-	if err := call.GetState().Err; err == nil || !strings.Contains(err.Error(), `"a.test" runs a release before 0.3`) {
+	if err := call.GetState().Err; err == nil || !strings.Contains(err.Error(), `"a.test" runs release 0.3 or earlier`) {
 		t.Errorf("the call has the error %v, expected one that names the server and its release", err)
 	}
 }

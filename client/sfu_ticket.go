@@ -38,12 +38,6 @@ func (c *Call) GetSFUTicket(ctx context.Context, sfuURL string) (SFUTicket, erro
 		if _, err := c.WaitJoined(ctx); err != nil {
 			return SFUTicket{}, fmt.Errorf("get SFU ticket: %w", err)
 		}
-		c.mutex.Lock()
-		hasTickets := c.hasSFUTickets
-		c.mutex.Unlock()
-		if !hasTickets {
-			return SFUTicket{}, errors.New("the home server runs release 0.3, which issues no SFU tickets")
-		}
 		id := c.GetMembershipID()
 		response, err := retryRequest(ctx, services.SFU.GetSfuTicket, &pb.GetSfuTicketRequest{RoomId: c.roomID, MembershipId: id[:], SfuUrl: sfuURL})
 		// The membership has ended, which the call is about to learn.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 
@@ -13,8 +12,6 @@ import (
 
 // ErrNoRightToSend means that the room's stage forbids the device, or the sender of a frame, to send.
 var ErrNoRightToSend = keyring.ErrNoRightToSend
-
-var errServerLacksHands = errors.New("the home server runs release 0.3, which has no hands")
 
 // MaySend reports whether the member's frames are decrypted while it is a sender.
 func (m Member) MaySend() bool { return event.MaySend(m.StageRole) }
@@ -36,8 +33,6 @@ func (s Stage) MaySend() bool { return event.MaySend(s.Role) }
 // stageHolder is the part of a Call that follows the stage. The call's mutex guards it.
 type stageHolder struct {
 	stageOwner *Call
-	// hasStage is that of the last Welcome.
-	hasStage bool
 }
 
 // getStageRole returns the role of the own roster entry. m may be nil.
@@ -115,9 +110,6 @@ func (h *stageHolder) changeHand(ctx context.Context, change pb.HandChange) erro
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	err := c.waitUntil(ctx, func() bool { return c.update == nil && c.wasWelcomed })
-	if err == nil && !h.hasStage {
-		err = errServerLacksHands
-	}
 	if err == nil {
 		update := &operation{entry: c.entry, hand: change}
 		c.update = update

@@ -34,8 +34,8 @@ type Member struct {
 	StageRole pb.StageRole
 	// ApplicationData is the device's own statement.
 	ApplicationData []byte
-	// Name and Kind are the home server's, from the member's token. Name may be empty. Kind is UNSPECIFIED if the member's
-	// home server or this device's runs release 0.3.
+	// Name and Kind are the home server's, from the member's token. Name may be empty. Kind is UNSPECIFIED for a
+	// membership that began under release 0.3.
 	Name string
 	Kind pb.MemberKind
 }

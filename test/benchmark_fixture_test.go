@@ -202,7 +202,7 @@ func (f *benchmarkFixture) connectDevice(localpart string) (*minimalDevice, erro
 		return nil, err
 	}
 	d.socket.SetReadLimit(-1)
-	if err := d.sendMessage(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: f.issueToken(f.home, localpart), DeviceId: "device"}}}); err != nil {
+	if err := d.sendMessage(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: f.issueToken(f.home, localpart), DeviceId: "device", EnforcesStage: true}}}); err != nil {
 		return nil, err
 	}
 	go d.readFrames()

@@ -237,23 +237,6 @@ func TestJoinAfterTheReceiptStaysIfItsServerWasDown(t *testing.T) {
 	})
 }
 
-func TestRemovalWithoutAnAgeOrdersTheJoinsThatEnterItsRoom(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		a, b, roomID := f.servers["a"], f.servers["b"], f.servers["a"].createRoom()
-		before := time.Now()
-		time.Sleep(time.Second)
-		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
-		time.Sleep(time.Second)
-		after := time.Now()
-		link := f.getLink("a", "b")
-		link.configure(func() { link.omitsAges = true })
-		earlier, later := b.joinWithAge("x", "", roomID, before), b.joinWithAge("y", "", roomID, after)
-		time.Sleep(5 * time.Second)
-		earlier.expectEndReason(pb.LeaveReason_LEAVE_REASON_CALL_ENDED)
-		later.expectEndReason(pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
-	})
-}
-
 // The phone of @u:b asks to join 2 s before a removal on a, which is cut off, and its Join arrives 2 s or more after it.
 func TestRemovalDuringADelayedJoinSurvivesASecondRemovalAndARestart(t *testing.T) {
 	for _, target := range []struct {

@@ -86,7 +86,7 @@ type Options struct {
 	RequireLink func(peer string) (release func())
 	// CheckQuarantine is nil, or returns why the user may not join the room or its call now. It must not block.
 	CheckQuarantine func(roomID, userID string) error
-	// KeepsVersion2 is set only by tests that need the rooms of release 0.3. The engine then creates version 2 and signs no upgrade.
+	// KeepsVersion2 is set only by tests that need stored rooms of version 2. The engine then creates version 2 and signs no upgrade.
 	KeepsVersion2 bool
 	// ComputeMarkDigest returns the key of EdgeBatch.resume_probes that stands for a device.
 	ComputeMarkDigest func(userID, deviceID string) uint32

@@ -207,7 +207,6 @@ func connectEdge(core *Engine, packets *budget.Budget, timeSource clock.Clock) *
 	coreLink := core.AttachEdge(nil, func(batch *pb.CoreBatch) { link.ApplyBatch(batch, keepTime) })
 	link = created.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) { _ = coreLink.ApplyBatch(batch, keepTime) },
-		SendKeys:  func(string, []byte) bool { return false },
 	})
 	return created
 }
@@ -304,9 +303,7 @@ type testLink struct {
 	isDropped func(*pb.ReplicationMessage) bool
 	// extraDelay holds messages back, as a buffer would.
 	extraDelay time.Duration
-	// omitsAges removes the ages of removals, which release 0.3 does not state.
-	omitsAges bool
-	sentSize  int
+	sentSize   int
 	// recording, if it is set, gets a copy of what is sent, dropped or not.
 	recording *bytes.Buffer
 }
@@ -335,10 +332,6 @@ func (l *testLink) Send(lane federation.Lane, payload []byte) bool {
 	}
 	if !l.isDropping {
 		l.sentSize += len(payload)
-		if frame := (&pb.ReplicationFrame{}); l.omitsAges && proto.Unmarshal(payload, frame) == nil {
-			frame.ElapsedOffsetUs = nil
-			payload = must(proto.Marshal(frame))
-		}
 		l.queue <- testMessage{lane: lane, payload: payload, sentAt: l.federation.clock.Now(), delay: linkDelay + l.extraDelay}
 	}
 	return true

@@ -79,20 +79,6 @@ func TestRemovalFromARebootedServerEndsAnOvertakenJoin(t *testing.T) {
 	})
 }
 
-func TestRemovalWithoutAnAgeSparesALaterJoin(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
-		link := f.getLink("a", "b")
-		link.configure(func() { link.omitsAges, link.extraDelay = true, 2*time.Second })
-		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
-		requestedAt := time.Now()
-		time.Sleep(5 * time.Second)
-		device := b.joinWithAge("u", "", roomID, requestedAt)
-		time.Sleep(time.Second)
-		device.expectEndReason(pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
-	})
-}
-
 // S5: no restore separates the two branches, and the disk that had only the second is lost too.
 func TestReplayOfTwoBranchesKeepsTheLaterReinstatement(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {
@@ -103,23 +89,6 @@ func TestReplayOfTwoBranchesKeepsTheLaterReinstatement(t *testing.T) {
 		if a.replayLate(append(first, second...)...); a.isAnyAccessDenied() {
 			t.Error("the lost suspension has undone the later reinstatement")
 		}
-	})
-}
-
-func TestRepetitionOfRelease03UndoesNoUnban(t *testing.T) {
-	runFederation(t, abc, func(f *testFederation) {
-		f.keepRoomVersion2()
-		a, b, roomID := f.servers["a"], f.servers["b"], f.createForkableRoom()
-		repetition := newBan("@senior:b", "@troll:b")
-		repetition.RepeatedEvent = must(b.engine.ChangeMember(f.t.Context(), roomID, "@senior:b", "@troll:b", requests.ActionBan, "")).EventId
-		time.Sleep(time.Second)
-		a.enableMigration()
-		b.isolate()
-		b.commitBody(roomID, repetition)
-		time.Sleep(15 * time.Second)
-		a.applyMemberAction("owner", roomID, "@troll:b", requests.ActionUnban)
-		f.healAll()
-		a.expectMembership(roomID, "@troll:b", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
 	})
 }
 

@@ -136,12 +136,6 @@ func (e *Engine) findInputRoom(input inbound.Input) (*rooms.Room, error) {
 // applyRoomInput is given nil for an unknown room. Events and proofs are signed; all else holds only on the link that carried it.
 func (from *sender) applyRoomInput(r *rooms.Room, input inbound.Input) {
 	isLinked := from.peer.link == from.link
-	if r != nil && r.IsWithheldFrom(from.Peer) {
-		if summary, isSummary := input.Body.(inbound.Summary); isSummary && summary.NeedsAnswer {
-			from.engine.replication.SendToPeer(from.Peer, r.NewVersionRefusal(from.Peer, summary.EnteringUserId))
-		}
-		return
-	}
 	switch body := input.Body.(type) {
 	case inbound.Events:
 		if r != nil {
@@ -194,7 +188,7 @@ func (e *Engine) applyOriginInput(r *rooms.Room, o *replication.Origin, body any
 		r.Backlog.AdoptFetchMarkers(o, body.FetchMarkers)
 		e.replication.HandleSummaryChanges(o, body.SummaryChanges, body.WatermarksByOrigin)
 	case inbound.Introduction:
-		if newcomer := e.peers[event.GetServerName(body.UserID)]; newcomer != nil && !r.IsWithheldFrom(newcomer.Peer) {
+		if newcomer := e.peers[event.GetServerName(body.UserID)]; newcomer != nil {
 			o.HandleIntroduction(e.replication, body.UserID, body.WatermarksByOrigin)
 		}
 	case inbound.Absences:

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph/graphtest"
@@ -19,37 +20,6 @@ import (
 
 func newSettingBody(sender string, content *pb.RoomSetting) *pb.Event {
 	return &pb.Event{Sender: sender, Content: &pb.Event_RoomSetting{RoomSetting: content}}
-}
-
-// markAsPreviousRelease makes every other server take the server name for one of release 0.3.
-func (f *testFederation) markAsPreviousRelease(name string) {
-	for otherName, other := range f.servers {
-		if otherName != name {
-			must(0, other.engine.stage(func() error {
-				other.engine.ensurePeer(name).ProtocolVersion = new(uint32(0))
-				return nil
-			}))
-		}
-	}
-}
-
-func TestRoomOfVersion4IsWithheldFromAnOlderServer(t *testing.T) {
-	runFederation(t, abc, func(f *testFederation) {
-		a, b, c := f.servers["a"], f.servers["b"], f.servers["c"]
-		roomID, _, err := a.engine.CreateRoom(f.t.Context(), "@owner:a", "", pb.JoinRule_JOIN_RULE_PUBLIC, event.RoomVersion4)
-		b.attend("u", must(roomID, err))
-		c.attend("u", roomID)
-		// Server c is rolled back to a release and a disk without the room, although the others have it as a participant.
-		c.restartWithEmptyDisk()
-		f.markAsPreviousRelease("c")
-		must(a.engine.SetRoomSetting(f.t.Context(), roomID, "@owner:a", "invite_level", "0"))
-		a.applyMemberAction("owner", roomID, "@u:b", requests.ActionBan)
-		time.Sleep(time.Minute)
-		expectErrorCode(f.t, c.joinRoom("other", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "has version 4, which server c does not support")
-		if count := c.countStoredEvents(roomID); count != 0 {
-			f.t.Errorf("the older server has %d events of the room, expected 0", count)
-		}
-	})
 }
 
 func TestServerStoresNoEventThatAnotherServerOfTheRoomMayLack(t *testing.T) {
@@ -214,6 +184,24 @@ func TestRoomsOfThePreviousReleaseAreListedWithoutALoad(t *testing.T) {
 		})
 		if loadedCount := s.engine.GetStatus().LoadedRoomCount; len(listed) != roomCount || listed[0].Name != "Stored" || loadedCount > 0 {
 			t.Errorf("the list is %v with the error %v, and %d rooms are loaded", listed, err, loadedCount)
+		}
+	})
+}
+
+// P9: a node of release 0.4 admits a Hello without enforces_stage, as the devices of this harness send it.
+func TestStageRefusesAnSDKThatCannotEnforceIt(t *testing.T) {
+	runHall(t, abc[:2], func(f *testFederation, roomID string) {
+		a, b := f.servers["a"], f.servers["b"]
+		present := b.attend("u", roomID)
+		f.expectRoster(roomID, abc[:2], "@u:b")
+		must(a.engine.SetRoomSetting(f.t.Context(), roomID, "@owner:a", "send_level", "0"))
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc[:2])
+		for _, previousPublicKey := range [][]byte{present.publicKey, nil} {
+			device := &testDevice{server: b, userID: present.userID, roomID: roomID, publicKey: slices.Repeat([]byte{byte(1 + len(previousPublicKey))}, 32), previousPublicKey: previousPublicKey}
+			device.connect(false)
+			time.Sleep(time.Second)
+			expectErrorCode(f.t, apierror.Decode(device.getView().lastReply.GetError()), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "SDK of release 0.3")
 		}
 	})
 }

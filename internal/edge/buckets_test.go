@@ -12,18 +12,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// setProtocolVersion tells both edges the version of serverName.
-func (c *testCall) setProtocolVersion(serverName string, version uint32) {
-	for _, s := range c.servers {
-		s.applyBatch(&pb.CoreBatch{Renewals: []*pb.ServerRenewal{{ServerName: serverName, ProtocolVersion: &version}}})
-	}
-}
-
 func runBucketCall(t *testing.T, test func(*testCall)) {
 	runCall(t, 0, func(c *testCall) {
 		c.acceptsBuckets = true
-		c.setProtocolVersion("a", limits.ProtocolVersion)
-		c.setProtocolVersion("b", limits.ProtocolVersion)
 		test(c)
 	})
 }
@@ -91,50 +82,22 @@ func TestDeviceOfRelease03GetsNoNewRecord(t *testing.T) {
 	})
 }
 
-// Release 0.3 would close the link.
-func TestServerOfRelease03GetsNoNewRecord(t *testing.T) {
-	runBucketCall(t, func(c *testCall) {
-		sender, remote := c.addDevice("a"), c.addDevices("b", 3, true)
-		c.setProtocolVersion("b", 0)
-		sender.sendBucketBundle(remote[:1], remote[1], remote[2])
+func TestReplyIsAbbreviatedAndWaitsForItsSendersEntry(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		recipient, sender := c.addDevice("b"), c.newDevice("a", true)
+		c.servers["a"].applyUpdate(&pb.RoomUpdate{Entries: []*pb.RoomEntry{sender.entry}})
+		sender.connect(false)
 		time.Sleep(time.Second)
-		sender.sendKeepAlive()
-		view := sender.waitForView(time.Second)
-		remote[0].requireRecords(sender)
-		remote[1].requireRecords(sender)
-		remote[2].requireRecords(sender, keyrecord.Plain)
-		if len(view.requests) != 1 || view.requests[0].IsConditional || !slices.Equal(view.requests[0].Members, sender.listHandles(remote[:2]...)) {
-			c.Errorf("the sender has the requests %v, expected one for the two dropped records", view.requests)
+		sender.sendBundle(5, 0, recipient)
+		time.Sleep(time.Second)
+		c.servers["b"].applyUpdate(&pb.RoomUpdate{Entries: []*pb.RoomEntry{sender.entry}})
+		if keys := recipient.waitForView(time.Second).keys; !slices.Equal(keys, []string{formatKey(sender, 5)}) {
+			c.Errorf("the keys are %v, expected one", keys)
 		}
-		var refusals []bool
-		for _, confirmation := range view.frames[len(view.frames)-1].Messages[0].GetDelta().GetConfirmations() {
-			refusals = append(refusals, confirmation.RefusesBuckets)
-		}
-		if !slices.Equal(refusals, []bool{false, true}) {
-			c.Errorf("refuses_buckets is %v, expected it only for the second origin", refusals)
+		if c.servers["b"].edge.findRoom(testRoomID).byPrefix == nil {
+			c.Error("the reply is not abbreviated")
 		}
 	})
-}
-
-func TestReplyIsAbbreviatedOnlyForProtocolVersion1AndWaitsForItsSendersEntry(t *testing.T) {
-	for version := range uint32(2) {
-		runCall(t, 0, func(c *testCall) {
-			c.setProtocolVersion("b", version)
-			recipient, sender := c.addDevice("b"), c.newDevice("a", true)
-			c.servers["a"].applyUpdate(&pb.RoomUpdate{Entries: []*pb.RoomEntry{sender.entry}})
-			sender.connect(false)
-			time.Sleep(time.Second)
-			sender.sendBundle(5, 0, recipient)
-			time.Sleep(time.Second)
-			c.servers["b"].applyUpdate(&pb.RoomUpdate{Entries: []*pb.RoomEntry{sender.entry}})
-			if keys := recipient.waitForView(time.Second).keys; !slices.Equal(keys, []string{formatKey(sender, 5)}) {
-				c.Errorf("version %d: the keys are %v, expected one", version, keys)
-			}
-			if isAbbreviated := c.servers["b"].edge.findRoom(testRoomID).byPrefix != nil; isAbbreviated != (version == 1) {
-				c.Errorf("version %d: isAbbreviated is %v", version, isAbbreviated)
-			}
-		})
-	}
 }
 
 func TestAbbreviatedReplyNamesOnlyAMemberOfItsServer(t *testing.T) {

@@ -29,9 +29,7 @@ func (o *origin) getExpiryDates() expiryDates {
 	dates := o.expiryDates
 	if o.isFollowing {
 		dates.renewedAt = max(dates.renewedAt, o.server.renewedAt.Load())
-		if dates.coveredAt != 0 {
-			dates.coveredAt = max(dates.coveredAt, o.server.confirmedAt.Load())
-		}
+		dates.coveredAt = max(dates.coveredAt, o.server.confirmedAt.Load())
 	}
 	return dates
 }

@@ -46,7 +46,7 @@ func (d *dormantSessions) start() {
 	}
 }
 
-// observeBatch precedes each batch of the core. One of release 0.3, or in a grace period, needs every resume at once.
+// observeBatch precedes each batch of the core. A core in a grace period needs every resume at once.
 func (d *dormantSessions) observeBatch(batch *pb.CoreBatch) {
 	isReceipt := batch.DeviceCount == 0 && !batch.IsComplete
 	switch {

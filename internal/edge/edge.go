@@ -38,7 +38,7 @@ type Options struct {
 	// HasOtherEdges is set if the server has several nodes. Keys for the server's own members then go through the
 	// router too, since their devices may be on another edge.
 	HasOtherEdges bool
-	// KeyRouter may be nil, and Core.SendKeys then gets all payloads.
+	// KeyRouter may be nil, and all payloads for other edges are then dropped.
 	KeyRouter KeyRouter
 	// DigestSalt is RosterDigests.salt. It should be equal on the nodes of a server.
 	DigestSalt uint64
@@ -87,8 +87,6 @@ type server struct {
 	// renewedAt is the clock.Time of its last full renewal.
 	renewedAt     atomic.Int64
 	signedRenewal atomic.Pointer[pb.SignedRenewal]
-	// protocolVersion is the last ServerRenewal.protocol_version that was set. It is 0 under a core of release 0.3, also for this server.
-	protocolVersion atomic.Uint32
 	// acknowledgedSince is the clock.Time from which ServerRenewal.acknowledges_keys has been set, or zero.
 	acknowledgedSince atomic.Int64
 	// heldSize is the memory used by its held messages; see hold.go.

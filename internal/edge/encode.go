@@ -54,7 +54,6 @@ func (r *room) appendConfirmation(body []byte, field protowire.Number, o *origin
 	r.recordConfirmation(o)
 	fields := wire.AppendVarint(make([]byte, 0, 32), 1, uint64(o.handle))
 	fields = wire.AppendVarint(wire.AppendVarint(fields, 2, uint64(o.getConfirmedAt())), 3, uint64(o.linkEpoch))
-	fields = wire.AppendVarint(fields, 4, protowire.EncodeBool(!o.server.hasCompactKeys()))
 	return wire.AppendBytes(body, field, fields)
 }
 

@@ -63,7 +63,8 @@ func newTestCall(t testing.TB, timeSource clock.Clock, maxRate int) *testCall {
 	for _, name := range []string{"a", "b"} {
 		packets := budget.New(budget.Options{Clock: c.clock, MaxRate: maxRate})
 		packets.SetDeviceCount(1<<20, 0)
-		s := &testServer{call: c, name: name, edge: New(Options{ServerName: name, Budget: packets, Clock: c.clock, Logger: slog.New(slog.DiscardHandler)})}
+		s := &testServer{call: c, name: name}
+		s.edge = New(Options{ServerName: name, KeyRouter: s, Budget: packets, Clock: c.clock, Logger: slog.New(slog.DiscardHandler)})
 		c.servers[name] = s
 		s.connectCore()
 		s.applyBatch(&pb.CoreBatch{IsComplete: true})
@@ -79,15 +80,21 @@ func (s *testServer) connectCore() {
 			defer s.mutex.Unlock()
 			s.inputs = append(s.inputs, batch.Inputs...)
 		},
-		SendKeys: func(serverName string, payload []byte) bool {
-			if err := s.call.servers[serverName].edge.HandleKeys(s.name, payload, s.call.clock.Now()); err != nil {
-				s.call.Errorf("HandleKeys: %v", err)
-			}
-			clear(payload)
-			return true
-		},
 	})
 }
+
+// SendPayload implements KeyRouter.
+func (s *testServer) SendPayload(serverName string, payload []byte, _ bool) bool {
+	if err := s.call.servers[serverName].edge.HandleKeys(s.name, payload, s.call.clock.Now()); err != nil {
+		s.call.Errorf("HandleKeys: %v", err)
+	}
+	clear(payload)
+	return true
+}
+
+func (s *testServer) SendSealed(string, []byte) {}
+
+func (s *testServer) SetClaim(string, uint64, pb.ClaimState, clock.Time) {}
 
 func (s *testServer) applyBatch(batch *pb.CoreBatch) { s.link.ApplyBatch(batch, keepTime) }
 

@@ -15,15 +15,8 @@ type KeyRouter interface {
 	SetClaim(roomID string, prefix uint64, state pb.ClaimState, attachedAt clock.Time)
 }
 
-// sendKeys leaves the routing to a leader of release 0.3, since its other followers have no router.
 func (e *Edge) sendKeys(serverName string, payload []byte) {
-	var isQueued bool
-	if router := e.options.KeyRouter; router != nil && (!e.options.HasOtherEdges || e.self.protocolVersion.Load() > 0) {
-		isQueued = router.SendPayload(serverName, payload, e.ensureServer(serverName).acknowledgedSince.Load() != 0)
-	} else if link := e.link.Load(); link != nil && link.core.SendKeys != nil {
-		isQueued = link.core.SendKeys(serverName, payload)
-	}
-	if !isQueued {
+	if router := e.options.KeyRouter; router == nil || !router.SendPayload(serverName, payload, e.ensureServer(serverName).acknowledgedSince.Load() != 0) {
 		e.metrics.countDrop(dropPeerUnavailable)
 	}
 }
@@ -53,7 +46,6 @@ func (s *server) applyProtocol(renewal *pb.ServerRenewal, now clock.Time) {
 	if renewal.ProtocolVersion == nil {
 		return
 	}
-	s.protocolVersion.Store(*renewal.ProtocolVersion)
 	if renewal.AcknowledgesKeys {
 		s.acknowledgedSince.CompareAndSwap(0, int64(now))
 	} else {

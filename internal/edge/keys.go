@@ -86,11 +86,6 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 		if request != nil && !request.IsConditional {
 			o.ensureTrace().recordRequest(target.prefix, now)
 		}
-		if kind != keyrecord.Plain && !r.origins[target.originHandle-1].server.hasCompactKeys() {
-			// The record would close the link. The device was told of the peer's release too late, and now repeats the key.
-			o.queueRequest(handle, false, now)
-			continue
-		}
 		part := (*parts)[target.originHandle-1]
 		part.Targets = append(part.Targets, target.prefix)
 		if bundle != nil {
@@ -118,9 +113,6 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 	return nil
 }
 
-// hasCompactKeys reports whether every node on the way to the devices of s decodes buckets, enrolments and replies.
-func (s *server) hasCompactKeys() bool { return s.protocolVersion.Load() >= 1 }
-
 // isOnlyEdgeOf reports whether all devices of home are on this edge.
 func (e *Edge) isOnlyEdgeOf(home *server) bool {
 	return home == e.self && !e.options.HasOtherEdges
@@ -134,9 +126,7 @@ func (r *room) sendToOrigin(destination *origin, author *member, message *pb.Key
 	case message.Kind == kindRequest && !message.IsConditional && now < clock.Time(home.backloggedUntil.Load()):
 		r.edge.metrics.countDrop(dropPeerBacklogged)
 	default:
-		if home.hasCompactKeys() {
-			keyroute.AbbreviateReply(message, &r.abbreviatedID)
-		}
+		keyroute.AbbreviateReply(message, &r.abbreviatedID)
 		r.edge.sendWithin(home, message, slack)
 	}
 }

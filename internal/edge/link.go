@@ -20,8 +20,6 @@ const (
 type Core struct {
 	// SendBatch is called by one goroutine at a time. It may block, and takes ownership of the batch.
 	SendBatch func(*pb.EdgeBatch)
-	// SendKeys passes payload to a leader of release 0.3 without blocking, and reports whether it did. It may be nil.
-	SendKeys func(serverName string, payload []byte) bool
 }
 
 // Link is the pair of streams between the edge and one run of the core. It is safe for concurrent use.

@@ -30,7 +30,6 @@ const (
 
 var (
 	errLobbyAfterJoin = apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a LobbyRequest needs a connection that has sent no Join")
-	errLobbyOldLeader = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, limits.LobbyInterval, "the server's leader is starting, or runs release 0.3, which has no lobbies")
 	errStaleGrant     = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, limits.LobbyInterval, "the lobby's roster could not be written in time")
 )
 
@@ -64,8 +63,6 @@ func (s *session) forwardLobbyRequest(request *pb.ClientMessage, writtenAt clock
 		return errLobbyAfterJoin
 	case link == nil:
 		return errNoCore
-	case s.edge.self.protocolVersion.Load() == 0:
-		return errLobbyOldLeader
 	default:
 		s.sendRequest(link, request, writtenAt)
 		return nil

@@ -100,7 +100,6 @@ func TestLobbiesAreShedBeforeJoins(t *testing.T) {
 	runCall(t, 200, func(c *testCall) {
 		members, visitor := c.addDevices("a", 45, true), c.newDevice("a", false)
 		visitor.openSession()
-		visitor.server.edge.self.protocolVersion.Store(limits.ProtocolVersion)
 		request := &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_LobbyRequest{LobbyRequest: &pb.LobbyRequest{RoomId: testRoomID}}}
 		time.Sleep(10 * time.Second)
 		visitor.send(request)

@@ -26,8 +26,7 @@ const (
 )
 
 var (
-	errMessageRate       = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, time.Second, "the device sends more than 5 messages or 32 KiB of ciphertexts a second")
-	errMessagesOldLeader = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second, "the server's leader is starting, or runs release 0.3, which has no messages")
+	errMessageRate = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, time.Second, "the device sends more than 5 messages or 32 KiB of ciphertexts a second")
 )
 
 // messageLimiters is the part of a member that limits its sealed messages.
@@ -48,8 +47,6 @@ func (s *session) handleSealed(message *pb.ClientMessage) error {
 	var list *pb.RecipientList
 	err := s.withOutbox(func(own *outbox, now clock.Time) (err error) {
 		switch router := (messageRouter{own.room}); {
-		case router.moderators == nil || s.edge.self.protocolVersion.Load() == 0:
-			return errMessagesOldLeader
 		case message.GetMessageBundle() != nil:
 			return router.routeBundle(own, message.GetMessageBundle(), now)
 		default:
@@ -124,7 +121,7 @@ func (r messageRouter) listRecipients(author *member, query *pb.RecipientQuery, 
 
 func (r messageRouter) listModerators() (listed []*member) {
 	byName := r.byName.ensureIndex(r.byHandle)
-	for _, userID := range r.moderators.UserIds {
+	for _, userID := range r.moderators.GetUserIds() {
 		for _, device := range byName.listAfter(userID, "") {
 			if device.userID != userID {
 				break
@@ -176,7 +173,7 @@ func (r messageRouter) splitByOrigin(author *member, whole *pb.KeyRouteMessage, 
 		case len(indexes) == 0:
 		case r.edge.isOnlyEdgeOf(o.server):
 			r.queueSealed(author, keyroute.SelectSealedTargets(whole, indexes), now)
-		case o.server.hasCompactKeys():
+		default:
 			o.server.sealed.Send(keyroute.SelectSealedTargets(whole, indexes), false)
 		}
 	}

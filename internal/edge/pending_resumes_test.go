@@ -10,7 +10,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// P6: the core refuses a resume whose session lacks the enforces_stage of its entry. A restored entry also takes its name and kind.
+// P6: a restored entry takes the enforces_stage, name and kind of its session.
 func TestPendingResumeDescribesItsDeviceLikeItsSession(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
 		d := c.addDevice("a")

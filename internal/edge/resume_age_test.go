@@ -39,7 +39,7 @@ func TestResumeAtANewCoreKeepsTheTimeOfTheUsersDecision(t *testing.T) {
 
 func TestOldSDKIsRefusedByName(t *testing.T) {
 	err := new(session).forwardRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{RoomId: testRoomID}}}, clock.Epoch)
-	if err == nil || !strings.Contains(err.Error(), "SDK of release 0.1") {
-		t.Errorf("a Join without age_ms got the error %v, expected one that names release 0.1", err)
+	if err == nil || !strings.Contains(err.Error(), "none of age_ms") {
+		t.Errorf("a Join without age_ms got the error %v, expected one that names the field", err)
 	}
 }

@@ -36,7 +36,7 @@ type room struct {
 	// version counts the updates from 1. changeLog is that of the whole roster.
 	version uint64
 	changeLog
-	// moderators is nil under a core of release 0.3, and no device then gets a summary.
+	// moderators is nil before the room's first update.
 	moderators *pb.Moderators
 	described  describedState
 	summary    *summaryView

@@ -15,7 +15,7 @@ const roomStateField, ownLevelField protowire.Number = 60, 7
 
 // describedState is the source of a room's RoomState messages. The room's mutex guards it.
 type describedState struct {
-	// description is nil under a core of release 0.3.
+	// description is nil before the room's first update.
 	description *pb.RoomDescription
 	// encoded is description.State, which all devices share.
 	encoded []byte

@@ -236,12 +236,12 @@ func (s *session) FinishFrame() {
 	}
 }
 
-var errOldSDK = apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-	"the Join has neither age_ms nor roster_version, like that of an SDK of release 0.1, which this server does not support: upgrade the SDK")
+var errUndatedJoin = apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+	"the Join has none of age_ms, decided_at_us and roster_version, expected at least one")
 
 func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time) error {
 	if join := request.GetJoin(); join != nil && join.AgeMs == 0 && join.DecidedAtUs == 0 && join.RosterVersion == nil {
-		return errOldSDK
+		return errUndatedJoin
 	}
 	arrivedAt := s.edge.options.Clock.Now()
 	if link := s.edge.link.Load(); link != nil {

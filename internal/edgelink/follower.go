@@ -43,19 +43,11 @@ func Follow(ctx context.Context, options Options, address string) error {
 			batch.ServesOnlyDevices = options.ServesOnlyDevices
 			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_EdgeBatch{EdgeBatch: batch}})
 		},
-		SendKeys: func(serverName string, payload []byte) bool {
-			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_Keys{Keys: &pb.KeyPayload{ServerName: serverName, Payload: payload}}})
-			return true
-		},
 	})
 	defer local.Close(nil)
 	for ; err == nil; message, dating, err = s.readMessage() {
-		switch body := message.Body.(type) {
-		case *pb.EdgeLinkMessage_CoreBatch:
-			local.ApplyBatch(body.CoreBatch, dating.ConvertTime)
-		case *pb.EdgeLinkMessage_Keys:
-			// The edge counts a message that a server had no right to send.
-			_ = options.Edge.HandleKeys(body.Keys.ServerName, body.Keys.Payload, dating.ConvertTime(clock.Time(body.Keys.WrittenAtUs)))
+		if batch := message.GetCoreBatch(); batch != nil {
+			local.ApplyBatch(batch, dating.ConvertTime)
 		}
 	}
 	return err

@@ -17,7 +17,7 @@ const maxMarkCount = 4
 type Profile struct {
 	// Name is a result of SanitizeName, and may be empty.
 	Name string
-	// Kind is UNSPECIFIED if the home server runs release 0.3.
+	// Kind is UNSPECIFIED in an entry that release 0.3 has written.
 	Kind pb.MemberKind
 }
 

@@ -9,11 +9,10 @@ import (
 
 // The room versions.
 const (
-	// RoomVersion is the oldest supported room version, which release 0.3 can still create. The events of an earlier version
+	// RoomVersion is the oldest supported room version, which stored rooms can have. The events of an earlier version
 	// decode, so that a store with such a room opens, but the room rejects them.
 	RoomVersion = 2
-	// RoomVersion3 has the same auth rules, and a state resolution in which no event loses to its ancestor. It is the latest
-	// version of release 0.3.
+	// RoomVersion3 has the same auth rules, and a state resolution in which no event loses to its ancestor.
 	RoomVersion3 = 3
 	// RoomVersion4 adds settings and attendees.
 	RoomVersion4      = 4

@@ -103,16 +103,14 @@ func (n *Network) consultOpenLink(c *connection) error {
 	p.consultations = append(p.consultations, pending)
 	n.mutex.Unlock()
 
-	// A link of release 0.3 gives no verdict.
-	if state := open.getState(n.options.Clock.Now()); state.newest.peerHello.LogEpoch != 0 {
-		open.sendControl(&pb.LinkControl{PendingInstanceChange: change})
-		timeout := time.NewTimer(min(2*state.roundTrip+verdictAllowance, maxHoldDuration))
-		defer timeout.Stop()
-		select {
-		case <-pending.done:
-		case <-open.closed:
-		case <-timeout.C:
-		}
+	state := open.getState(n.options.Clock.Now())
+	open.sendControl(&pb.LinkControl{PendingInstanceChange: change})
+	timeout := time.NewTimer(min(2*state.roundTrip+verdictAllowance, maxHoldDuration))
+	defer timeout.Stop()
+	select {
+	case <-pending.done:
+	case <-open.closed:
+	case <-timeout.C:
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

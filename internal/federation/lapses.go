@@ -26,7 +26,7 @@ const (
 
 // ReportLapses sends report to the server name on a connection of its own, and returns nil once that server has applied it. It needs
 // neither Run nor a link, so any node can call it. Without links it cannot search for a relay, so it tries each third server until
-// one path has answered. Release 0.3 relays a report, but refuses one.
+// one path has answered.
 func (n *Network) ReportLapses(ctx context.Context, name string, report *pb.LapseReport) error {
 	if _, err := n.listAddresses(name); err != nil {
 		return err

@@ -21,12 +21,12 @@ const (
 	LaneHistory
 	// LaneMirrorBacklog carries old mirror records, to refill a mirror or recover from one.
 	LaneMirrorBacklog
-	// LaneSealed carries the members' sealed messages and their receipts. It needs protocol version 1.
+	// LaneSealed carries the members' sealed messages and their receipts.
 	LaneSealed
 	laneCount
 )
 
-// lanesByPriority differs from the lanes' numbers, which release 0.3 has fixed.
+// lanesByPriority differs from the lanes' numbers, which are part of the protocol.
 var lanesByPriority = [laneCount]Lane{LaneEvents, LaneMirror, LaneKeys, LaneHistory, LaneSealed, LaneMirrorBacklog}
 
 // MaxMessageSize bounds the payload of one message on any lane.

@@ -23,8 +23,6 @@ type peer struct {
 	directoryErr error
 	// releaseErr is the result of admitPeer for the latest authenticated hello.
 	releaseErr error
-	// roomVersion is the LinkHello.room_version of the latest connection, or zero before the first.
-	roomVersion uint32
 
 	// requireCount asks for a link on any path.
 	requireCount int

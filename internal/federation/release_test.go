@@ -31,15 +31,15 @@ func (s *testServer) sendHello(t *testing.T, acceptor *testServer, edit func(*pb
 	return c.peerHello.Refusal
 }
 
-func TestOnlyAReleaseWithoutRoomVersion3IsRefused(t *testing.T) {
+func TestOnlyAReleaseWithoutAProtocolVersionIsRefused(t *testing.T) {
 	runFederation(t, 2, func(t *testing.T, f *testFederation) {
 		acceptor, dialer := f.servers[0], f.servers[1]
-		refusal := dialer.sendHello(t, acceptor, func(hello *pb.LinkHello) { hello.RoomVersion, hello.Version = 0, "0.2.0" })
+		refusal := dialer.sendHello(t, acceptor, func(hello *pb.LinkHello) { hello.ProtocolVersion, hello.Version = 0, "0.3.0" })
 		status := acceptor.getPeerStatus(dialer)
-		if !strings.Contains(refusal, `server "s01" runs a release before 0.3`) || status.LastError != refusal || status.Version != "0.2.0" {
+		if !strings.Contains(refusal, `server "s01" runs release 0.3 or earlier`) || status.LastError != refusal || status.Version != "0.3.0" {
 			t.Errorf("the refusal is %q and the status %v, expected both to name the server and its release", refusal, status)
 		}
-		refusal = dialer.sendHello(t, acceptor, func(hello *pb.LinkHello) { hello.HasOlderNodes = true })
+		refusal = dialer.sendHello(t, acceptor, func(hello *pb.LinkHello) { hello.ProtocolVersion = 1 })
 		if time.Sleep(time.Second); refusal != "" || acceptor.getPeerStatus(dialer).LastError != "" {
 			t.Errorf("after the upgrade, the refusal is %q and the status %v, expected no error", refusal, acceptor.getPeerStatus(dialer))
 		}

@@ -96,8 +96,7 @@ func (s *session) GetProtocolVersion() uint32 {
 func (s *session) acknowledgesKeys() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hello := s.newest.peerHello
-	return hello.GetProtocolVersion() > 0 && (hello.HasOtherNodes || s.network.options.ConfirmLeadership != nil)
+	return s.newest.peerHello.GetHasOtherNodes() || s.network.options.ConfirmLeadership != nil
 }
 
 // Close implements Link.

@@ -90,6 +90,7 @@ func TestBadHelloIsRefused(t *testing.T) {
 			{newHello(h.secrets.AdminToken, "phone"), pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED},
 			{newHello(h.issueToken("alice", -time.Hour), "phone"), pb.ErrorCode_ERROR_CODE_TOKEN_EXPIRED},
 			{newHello(token, "two words"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
+			{&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: "phone"}}}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT}, // An SDK of release 0.3.
 		} {
 			d := h.dial(subprotocol)
 			d.send(c.message, newKeepAlive())
@@ -147,7 +148,7 @@ func TestFrameSizeLimits(t *testing.T) {
 			}
 			checkNoError(t, writer.Close())
 		}
-		hello := fmt.Sprintf(`{"hello":{"token":%q,"deviceId":"phone"}}`, h.issueToken("alice", time.Hour))
+		hello := fmt.Sprintf(`{"hello":{"token":%q,"deviceId":"phone","enforcesStage":true}}`, h.issueToken("alice", time.Hour))
 
 		d := h.dial(jsonSubprotocol)
 		sendPadded(d, hello, maxHelloFrameSize+1)

@@ -286,7 +286,7 @@ func (h *harness) connect(subprotocol, deviceID string) *device {
 }
 
 func newHello(token, deviceID string) *pb.ClientMessage {
-	return &pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: deviceID}}}
+	return &pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: deviceID, EnforcesStage: true}}}
 }
 
 func newKeepAlive() *pb.ClientMessage {

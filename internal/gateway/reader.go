@@ -290,6 +290,9 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	if err := event.ValidateDeviceID(hello.GetDeviceId()); err != nil {
 		return newInvalidError("%v", err)
 	}
+	if !hello.GetEnforcesStage() {
+		return newInvalidError("the Hello lacks enforces_stage, like that of an SDK of release 0.3 or earlier, which this server does not support: upgrade the SDK")
+	}
 	r.userID, r.identity = identity.UserID, identity
 	r.markDigest = r.gateway.marks.computeDeviceDigest(r.userID, hello.GetDeviceId())
 	if err := r.countConnection(ctx, hello.GetDeviceId(), pipelined); err != nil {

@@ -14,7 +14,7 @@ type Layout struct {
 	EnrolmentCount uint32
 }
 
-// IsPlain reports whether release 0.3 can carry the bundle.
+// IsPlain reports whether the bundle has only plain records.
 func (l Layout) IsPlain() bool { return len(l.BucketSizes) == 0 && l.EnrolmentCount == 0 }
 
 // Validate returns an error unless l fits a bundle of the key with index.

@@ -16,7 +16,7 @@ import (
 type Kind uint8
 
 const (
-	// Plain is a media key under a pairwise key. Release 0.3 knows no other kind.
+	// Plain is a media key under a pairwise key.
 	Plain Kind = iota
 	// Enrolment is a generation's seed and a new bucket key, under a pairwise key.
 	Enrolment

@@ -66,7 +66,7 @@ func newReceiver() receiver {
 	return receiver{keys: make([]heldKey, 1), ciphers: make([]cachedCipher, 1)}
 }
 
-// ReceiveKeys is ReceiveRecords for the records of release 0.3, which have limits.KeyRecordSize bytes.
+// ReceiveKeys is ReceiveRecords for a frame without has_short_records, whose records have limits.KeyRecordSize bytes.
 func (r *Ring) ReceiveKeys(now clock.Time, records []byte, observe func(Key)) {
 	r.ReceiveRecords(now, keyrecord.ShortenRecords(records), observe)
 }

@@ -32,7 +32,7 @@ type LinkKind uint8
 
 // The kinds of link.
 const (
-	// PlainLink is a link of the core that carries bare payloads: with release 0.3, or between two servers of one node each.
+	// PlainLink is a link of the core that carries bare payloads, between two servers of one node each.
 	PlainLink LinkKind = iota
 	// CoreLink is any other link of the core. It carries envelopes in both directions.
 	CoreLink
@@ -77,9 +77,8 @@ type outboundPayload struct {
 
 // PeerLink is the Router's end of a link with another server.
 type PeerLink struct {
-	peer *peer
-	send func([]byte) bool
-	// sendSealed is nil for a link with release 0.3.
+	peer       *peer
+	send       func([]byte) bool
 	sendSealed func([]byte) bool
 	// inlet and outlet are nil for a PlainLink.
 	inlet  *inlet
@@ -88,7 +87,7 @@ type PeerLink struct {
 	takeLoss func() bool
 }
 
-// AddPeerLink starts to use a link. send queues a message on its key lane without blocking, and sendSealed, which may be nil,
+// AddPeerLink starts to use a link. send queues a message on its key lane without blocking, and sendSealed
 // on the lane of sealed messages.
 func (r *Router) AddPeerLink(serverName string, kind LinkKind, send, sendSealed func(message []byte) bool) *PeerLink {
 	p := r.ensurePeer(serverName)

@@ -499,7 +499,7 @@ func TestNoKeyIsLostWithAConnection(t *testing.T) {
 func BenchmarkRouter(b *testing.B) {
 	const nodeCount, memberCount = 5, 480
 	r := NewRouter(RouterOptions{ServerName: ownName, HasOtherNodes: true, Clock: clock.NewRuntime()})
-	link := r.AddPeerLink(peerName, PlainLink, func([]byte) bool { return true }, nil)
+	link := r.AddPeerLink(peerName, PlainLink, func([]byte) bool { return true }, func([]byte) bool { return true })
 	b.RunParallel(func(iterations *testing.PB) {
 		bundle := newBundle(bundleReportID)
 		bundle.RoomId, bundle.Ciphertexts = rand.Text(), make([]byte, memberCount*limits.KeyCiphertextSize)

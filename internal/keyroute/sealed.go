@@ -84,7 +84,7 @@ func (p *peer) sendSealed(payload []byte) (hasLink bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, link := range [...]*PeerLink{p.dialed, p.core} {
-		if link != nil && link.sendSealed != nil {
+		if link != nil {
 			link.sendSealed(payload)
 			return true
 		}

@@ -27,7 +27,7 @@ const (
 // Counts.
 const (
 	// MaxCallSize is the protocol's bound on the memberships of one call. It fits 20,000 devices and the leases of those
-	// that have vanished. Release 0.3 has a bound of 20,000.
+	// that have vanished.
 	MaxCallSize = 24_000
 	// MaxRosterPageSize bounds the members of one RosterPage.
 	MaxRosterPageSize = 500

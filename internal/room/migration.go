@@ -252,7 +252,7 @@ func (g *Graph) BuildUpgrade() *pb.Event {
 const enforcementReason = "written by the server, for a ban or kick that room version 2 has lost"
 
 // BuildEnforcement returns an unsigned event that applies a retained restriction to a member of LocalServer, or nil if none is due.
-// It is that member's own leave or demotion, which needs no moderator, and which servers of release 0.3 apply too.
+// It is that member's own leave or demotion, which needs no moderator.
 func (g *Graph) BuildEnforcement() *pb.Event {
 	for _, index := range g.migration.retained {
 		g.countStep()

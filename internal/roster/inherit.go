@@ -1,8 +1,6 @@
 package roster
 
 import (
-	"cmp"
-
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -37,9 +35,7 @@ func (o *Origin) ListEntryDates() (groups []*pb.EntryDates) {
 
 // Inherit gives a detached origin the dates and the shown entries that it had under the server's previous leader.
 func (o *Origin) Inherit(published *pb.RoomOrigin, isUnconfirmedByID map[event.MembershipID]bool, now clock.Time) {
-	confirmedAt := clock.Time(published.ConfirmedAtUs)
-	// A leader of release 0.3 does not say which entries its last renewal covered, so they stay only while that is fresh (P2).
-	coveredAt := cmp.Or(clock.Time(published.CoveredAtUs), confirmedAt.Add(limits.RosterFreshness-limits.EntryTTL))
+	confirmedAt, coveredAt := clock.Time(published.ConfirmedAtUs), clock.Time(published.CoveredAtUs)
 	o.confirmedAt, o.coveredAt, o.forwardedAt = max(o.confirmedAt, confirmedAt), max(o.coveredAt, coveredAt), max(o.forwardedAt, clock.Time(published.RenewedAtUs))
 	datesByPrefix := make(map[uint64]*pb.EntryDates)
 	for _, dates := range published.EntryDates {

@@ -7,29 +7,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-// A leader of release 0.3 publishes no covered_at_us.
-func TestInheritWithoutEntryDates(t *testing.T) {
-	renewedAt := clock.Epoch
-	confirmedAt := renewedAt.Add(limits.EntryTTL + 5*time.Second)
-	for _, electionDuration := range []time.Duration{time.Second, limits.RosterFreshness} {
-		roster, origin := newOrigin()
-		entry := newEntryEvent(1, 0, 0)
-		origin.ApplyEntry(entry, false)
-		now := confirmedAt.Add(electionDuration)
-		origin.Inherit(&pb.RoomOrigin{ConfirmedAtUs: int64(confirmedAt), RenewedAtUs: int64(renewedAt)}, map[event.MembershipID]bool{entry.MembershipID: false}, now)
-		for ; now <= confirmedAt.Add(limits.RosterFreshness); now = now.Add(time.Second) {
-			origin.Expire(now)
-			if isShown, expected := roster.Len() == 1, now.Sub(confirmedAt) < limits.RosterFreshness; isShown != expected {
-				t.Errorf("%v after the last partial renewal, the entry is shown: %t, expected %t", now.Sub(confirmedAt), isShown, expected)
-			}
-		}
-	}
-}
 
 // P2, P6: after any renewals, a new leader expires each shown entry when the previous one would have. The dates are
 // published only when their version changes, as the core does.

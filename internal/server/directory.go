@@ -28,9 +28,6 @@ func (s adminService) PublishDirectory(ctx context.Context, request *pb.PublishD
 	if err := s.confirmLeadership(); err != nil {
 		return nil, err
 	}
-	if err := s.checkMinimumRoomVersion(ctx, request.Directory); err != nil {
-		return nil, err
-	}
 	err := s.Directory.Publish(request.Directory)
 	if errors.Is(err, directory.ErrMalformed) || errors.Is(err, directory.ErrBadSignature) || errors.Is(err, directory.ErrOutdated) {
 		err = apierror.WrapInvalidArgument(err)

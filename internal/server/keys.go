@@ -109,10 +109,7 @@ func (k *keyRoutes) isAccepting() bool {
 // addCoreLink lets the router use the key lane of a run's link.
 func (k *keyRoutes) addCoreLink(link federation.Link) *keyroute.PeerLink {
 	send := func(message []byte) bool { return link.Send(federation.LaneKeys, message) }
-	var sendSealed func([]byte) bool
-	if federation.GetProtocolVersion(link) > 0 {
-		sendSealed = func(message []byte) bool { return link.Send(federation.LaneSealed, message) }
-	}
+	sendSealed := func(message []byte) bool { return link.Send(federation.LaneSealed, message) }
 	if federation.AcknowledgesKeys(link) {
 		return k.router.AddPeerLink(link.GetPeerName(), keyroute.CoreLink, send, sendSealed)
 	}

@@ -40,7 +40,7 @@ export interface EntryOptions {
 export interface JoinOptions extends EntryOptions {
   /**
    * Limits a listener's roster to the senders, the moderators and itself; see `getRosterSize` and `queryRoster`. The
-   * roster is whole from the moment the device is a sender, and on a server of release 0.3.
+   * roster is whole from the moment the device is a sender.
    */
   readonly prefersSummary?: boolean;
 }
@@ -184,10 +184,7 @@ export class Call {
     };
   }
 
-  /**
-   * Returns the same object until the room changes. It is defined once the call has joined, except on a server of
-   * release 0.3.
-   */
+  /** Returns the same object until the room changes. It is defined once the call has joined. */
   getRoom(): RoomState | undefined {
     return this.#room.state;
   }

@@ -124,7 +124,7 @@ async function sendRequest(urls: ServerUrls, path: string, init: RequestInit): P
     if (isMethodMissing(response)) {
       void response.body?.cancel();
       throw new ConnectError(
-        `the server lacks ${path.split("?")[0]}, as release 0.3 does; upgrade it, or check its URL`,
+        `the server lacks ${path.split("?")[0]}; upgrade it, or check its URL`,
         Code.Unimplemented,
       );
     }
@@ -162,7 +162,7 @@ function startSilenceTimer(timeoutMs: number, onTimeout: () => void): () => void
 function createWatchDetector(startTimeoutMs: number, silenceTimeoutMs: number): SilenceDetector {
   return (onSilence, response) => {
     const timeoutMs = response ? silenceTimeoutMs : startTimeoutMs;
-    const message = `the server has sent nothing on the stream for ${timeoutMs} ms, not even the keep-alive of release 0.3 and later`;
+    const message = `the server has sent nothing on the stream for ${timeoutMs} ms, not even a keep-alive`;
     return startSilenceTimer(timeoutMs, () => onSilence(message));
   };
 }

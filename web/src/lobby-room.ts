@@ -111,10 +111,9 @@ export class LobbyRoom {
   }
 
   /** Starts the requests on a connection that has had its Welcome. */
-  start(connection: Connection, hasLobbies: boolean): void {
-    this.#connection = hasLobbies ? connection : undefined;
-    if (hasLobbies) this.#sendRequest();
-    else this.#fail(new Error("the server runs release 0.3, which shows a lobby no room"));
+  start(connection: Connection): void {
+    this.#connection = connection;
+    this.#sendRequest();
   }
 
   /** Ends the requests. The agreements that have started go on. */

@@ -18,7 +18,7 @@ export class Lobby {
   readonly #events = new Emitter<{ preview: Preview }>();
   #room: LobbyRoom | undefined;
   /** The connection of the last Welcome. */
-  #welcome: { readonly connection: Connection; readonly hasLobbies: boolean } | undefined;
+  #welcomedConnection: Connection | undefined;
 
   /** @internal */
   constructor(device: Device) {
@@ -70,7 +70,7 @@ export class Lobby {
   setRoom(roomId: string, isSender: boolean): void {
     this.#room?.stop();
     this.#room = new LobbyRoom(this.#device, roomId, isSender, () => this.#events.emit("preview", this.getPreview()));
-    if (this.#welcome) this.#room.start(this.#welcome.connection, this.#welcome.hasLobbies);
+    if (this.#welcomedConnection) this.#room.start(this.#welcomedConnection);
   }
 
   /** Drops the connection, unless a join has taken it. */
@@ -100,8 +100,8 @@ export class Lobby {
         if (body.case === "welcome") {
           applyWelcome(this.#device, body.value);
           this.#connected.resolve(body.value.userId);
-          this.#welcome = { connection, hasLobbies: body.value.hasLobbies };
-          this.#room?.start(connection, body.value.hasLobbies);
+          this.#welcomedConnection = connection;
+          this.#room?.start(connection);
         } else if (body.case === "lobbyRoster") {
           this.#room?.handleRoster(body.value, dates);
         } else if (body.case === "reply") {

@@ -51,7 +51,6 @@ export interface MembershipOptions {
   /** The lobby whose key pair the membership takes, if it has one. */
   readonly lobby?: LobbyRoom | undefined;
   readonly sendKeepAlive: () => void;
-  readonly acceptsPinReports: () => boolean;
   /** Whether a new sender may encrypt before the members have its key. */
   readonly skipsFirstKeyWait: () => boolean;
   /** Runs after each poll, when the roster or the own key may have changed. */
@@ -357,7 +356,7 @@ export class Membership {
     const [attachment, { rejectedRecords }] = [this.#attachment, this.roster];
     if (!attachment || (rejectedRecords.size === 0 && !attachment.pinReport)) return;
     const rejectedMembers = Array.from(rejectedRecords, ({ handle }) => handle).slice(0, maxPinReportSize);
-    if (attachment.pinReport === rejectedMembers.join() || !this.options.acceptsPinReports()) return;
+    if (attachment.pinReport === rejectedMembers.join()) return;
     attachment.pinReport = rejectedMembers.join();
     attachment.connection.enqueue({ case: "pinReport", value: { rejectedMembers } });
   }

@@ -41,7 +41,7 @@ export interface SendOptions {
  * - "delivered": proved by the recipient's receipt.
  * - "unconfirmed": no receipt came within 15 s. The recipient may have the message.
  * - "absent": not sent, because the membership is not in the call, or is the sender's own.
- * - "unsupported": not sent, because the member takes no messages, or its SDK or home server is of release 0.3.
+ * - "unsupported": not sent, because the member takes no messages.
  * - "rejected": not sent, because the member contradicts a pinned identity, or has an unusable key.
  */
 export type MessageStatus = "delivered" | "unconfirmed" | "absent" | "unsupported" | "rejected";
@@ -157,10 +157,6 @@ export class Messenger {
     }
     const connection = membership?.isAttached(transport.active) ? transport.active : undefined;
     if (!connection) return;
-    if (!sealed && !this.device.hasMessages) {
-      finishMessage(message, new Error("the home server runs release 0.3, which has no messages"));
-      return;
-    }
     let body: MessageBody = { case: "recipientQuery", value: { membershipIds: recipientIds.map(decodeHex) } };
     if (sealed) {
       const value = {

@@ -16,7 +16,7 @@ export interface Member {
   readonly maySend: boolean;
   /** What the home server states, from the member's token. It may be empty. In HTML, put it in a `bdi` element. */
   readonly name: string;
-  /** UNSPECIFIED if the member's home server or this device's runs release 0.3. */
+  /** UNSPECIFIED for a membership that began under release 0.3. */
   readonly kind: MemberKind;
   /** The device's own statement. Each read returns a new copy. */
   readonly applicationData: Bytes;

@@ -50,29 +50,20 @@ export interface Entry {
 export interface Device extends TransportOptions {
   /** Empty until a server has stated it. */
   userId: string;
-  /** From the last Welcome. */
-  hasMessages?: boolean;
-  hasStage?: boolean;
-  hasPinReports?: boolean;
-  hasSfuTickets?: boolean;
   readonly getIdentityKey: () => Promise<CryptoKeyPair>;
   readonly findPin: FindPin;
 }
 
 export function applyWelcome(device: Device, welcome: Welcome): void {
-  const { userId, serverName, nodeUrls, hasMessages, hasStage, hasSfuTickets, hasCrossOriginHealthCheck } = welcome;
-  // Every server since release 0.3 sets it.
-  if (!hasCrossOriginHealthCheck) {
-    throw new Error(`server "${serverName}" runs a release before 0.3, which this SDK does not support`);
+  const { userId, serverName, nodeUrls, hasStage } = welcome;
+  // Every server since release 0.4 sets it.
+  if (!hasStage) {
+    throw new Error(`server "${serverName}" runs release 0.3 or earlier, which this SDK does not support`);
   }
   if (device.userId && device.userId !== userId) {
     throw new Error(`the token belongs to ${userId}, expected ${device.userId}`);
   }
   device.userId = userId;
-  device.hasMessages = hasMessages;
-  device.hasStage = hasStage;
-  device.hasPinReports = welcome.hasPinReports;
-  device.hasSfuTickets = hasSfuTickets;
   device.serverUrls.setNodeUrls(nodeUrls);
 }
 
@@ -471,7 +462,6 @@ export class Session implements TransportListener {
       leftIds: this.#leftIds,
       identityKey: await this.device.getIdentityKey(),
       sendKeepAlive: () => this.transport.requestKeepAlive(),
-      acceptsPinReports: () => this.device.hasPinReports ?? false,
       skipsFirstKeyWait: () => this.skipsFirstKeyWait,
       onChange: () => {
         this.#restoreEntry();
@@ -539,11 +529,6 @@ export class Session implements TransportListener {
       this.#restoreEntry();
     };
     const { hand } = update;
-    if (hand && !this.device.hasStage) {
-      update.result.reject(new Error("the home server runs release 0.3, which has no hands"));
-      sendNext();
-      return;
-    }
     this.#sendRequest(connection, {
       createBody: () => ({ case: "update", value: { ...entry, ...(hand && { hand }) } }),
       isNeeded: () => this.#updates[0] === update && membership.isAttached(connection),

@@ -42,7 +42,6 @@ export async function fetchSfuTicket(
     await call.waitJoined(signal);
     const [{ phase, error }, membershipId] = [call.getState(), call.getMembershipId()];
     if (phase === "leaving" || phase === "ended") throw error ?? new Error("the device has left the call");
-    if (!device.hasSfuTickets) throw new Error("the home server runs release 0.3, which issues no SFU tickets");
     try {
       if (membershipId) {
         const request = { roomId, membershipId: encodeMembershipId(membershipId), sfuUrl };

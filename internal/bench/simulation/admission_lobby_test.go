@@ -299,26 +299,3 @@ func TestLobbyOfAnUnknownRoomIsRefusedOnce(t *testing.T) {
 		}
 	})
 }
-
-// A Welcome without has_lobbies is that of release 0.3, which refuses a message that it does not know.
-func TestLobbyOnAServerWithoutLobbiesOnlyConnects(t *testing.T) {
-	simulateLobbies(t, 3, func(f *fixture, anna, bert *device) {
-		hideLobbies := func(frame *pb.ServerFrame) bool {
-			for _, message := range frame.Messages {
-				if welcome := message.GetWelcome(); welcome != nil {
-					welcome.HasLobbies = false
-				} else if message.GetLobbyRoster() != nil {
-					f.Error("the SDK has sent a LobbyRequest")
-				}
-			}
-			return true
-		}
-		joiner := f.startDevice(deviceOptions{server: serverB, id: "joiner", filterFrame: hideLobbies, useLobby: func(lobby *client.Lobby) {
-			if _, err := lobby.WaitPrepared(f.Context()); err == nil || !strings.Contains(err.Error(), "release 0.3") {
-				f.Errorf("WaitPrepared returned %v, expected an error that names release 0.3", err)
-			}
-			time.Sleep(2 * limits.LobbyInterval)
-		}})
-		f.waitUntil(time.Second, f.verifyCall(anna, bert, joiner.waitJoined()))
-	})
-}

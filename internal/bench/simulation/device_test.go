@@ -321,7 +321,7 @@ func (f *fixture) connectRawDevice(server int, id string) *rawDevice {
 	f.requireNoError(err)
 	f.Cleanup(func() { closeSocket(socket) })
 	d := &rawDevice{fixture: f, socket: socket, clock: f.GetDeviceClock()}
-	f.requireNoError(d.send(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: f.issueToken(server, id), DeviceId: id}}}))
+	f.requireNoError(d.send(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: f.issueToken(server, id), DeviceId: id, EnforcesStage: true}}}))
 	return d
 }
 

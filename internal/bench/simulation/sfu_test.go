@@ -132,19 +132,3 @@ func TestExpiredMemberIsUnknownUntilItIsExcluded(t *testing.T) {
 		expectStatuses(sfu.Left, sfu.Left)
 	})
 }
-
-func TestTicketFromAServerOfThePreviousReleaseIsRefusedByName(t *testing.T) {
-	simulateRoom(t, 1, func(f *fixture) {
-		d := f.startDevice(deviceOptions{id: "a", filterFrame: func(frame *pb.ServerFrame) bool {
-			for _, message := range frame.Messages {
-				if welcome := message.GetWelcome(); welcome != nil {
-					welcome.HasSfuTickets = false
-				}
-			}
-			return true
-		}})
-		if _, err := d.GetSFUTicket(f.Context(), simulatedSFUURL); err == nil || !strings.Contains(err.Error(), "release 0.3") {
-			f.Errorf("the error is %v, expected one that names release 0.3", err)
-		}
-	})
-}

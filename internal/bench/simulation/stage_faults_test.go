@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -189,25 +188,6 @@ func TestSilenceBindsOnANewServerWithoutItsModeratorsServer(t *testing.T) {
 			})
 		})
 	}
-}
-
-// P9: such a node drops Hello.enforces_stage, and would drop the members' roles too.
-func TestResumeThroughANodeOfThePreviousReleaseIsRefused(t *testing.T) {
-	simulateRoom(t, 1, func(f *fixture) {
-		socket, err := f.dialWebSocket(f.Network.GetHost(deviceHostName), serverA)
-		f.requireNoError(err)
-		defer closeSocket(socket)
-		current, hello := &rawDevice{fixture: f, socket: socket, clock: f.GetDeviceClock()}, &pb.Hello{Token: f.issueToken(serverA, "a"), DeviceId: "a", EnforcesStage: true}
-		f.requireNoError(current.send(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: hello}}))
-		if refusal := current.request(f.newJoin(1)); refusal != nil {
-			f.Fatal(refusal)
-		}
-		resume := f.newJoin(1)
-		resume.GetJoin().IsResume = true
-		if refusal := f.connectRawDevice(serverA, "a").request(resume); refusal.GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || !strings.Contains(refusal.Message, "release 0.3") {
-			f.Errorf("the resume got %v, expected UNAVAILABLE with the node's release", refusal)
-		}
-	})
 }
 
 func TestTransferReordersSilencesAndLinks(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -280,24 +279,6 @@ func TestRaisedHandsCauseNoWriteToABystander(t *testing.T) {
 		keepAliveCount := int64(time.Since(startedAt)/limits.KeepAliveInterval) + 1
 		if count, stage := frameCount.Load()-previousCount, bystander.GetStage(); count > keepAliveCount || stage.HandCount != handCount {
 			f.Errorf("the bystander got %d frames and has %+v, expected the answers to %d keep-alives and %d hands", count, stage, keepAliveCount, handCount)
-		}
-	})
-}
-
-func TestStageRefusesAnSDKThatCannotEnforceIt(t *testing.T) {
-	simulateRoom(t, 2, func(f *fixture) {
-		current, previous := f.join(serverA, "current"), f.connectRawDevice(serverB, "previous")
-		if refusal := previous.request(f.newJoin(1)); refusal != nil {
-			f.Fatal(refusal)
-		}
-		f.setSetting("send_level", "0")
-		f.waitUntil(time.Second, f.verifyCall(current))
-		rejoin := f.newJoin(2)
-		rejoin.GetJoin().IsRejoin, rejoin.GetJoin().PreviousPublicKey = true, newPublicKey(1)
-		for _, join := range []*pb.ClientMessage{rejoin, f.newJoin(3)} {
-			if refusal := previous.request(join); refusal.GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN || !strings.Contains(refusal.Message, "SDK of release 0.3") {
-				f.Errorf("the join got %v, expected FORBIDDEN with the SDK's release", refusal)
-			}
 		}
 	})
 }

@@ -18,8 +18,6 @@ import (
 
 var errMoved = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to a newer connection")
 
-var errNodeLacksStage = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second, "this node runs release 0.3, which cannot enforce a stage: connect to another node")
-
 // Join is one Join request of a session.
 type Join struct {
 	state     joinState
@@ -119,9 +117,6 @@ func (m *Machine) advanceJoin(j *Join) {
 		if isDeferred := deferJoin(m, j); !isDeferred {
 			m.queue = append(m.queue, j) // It follows the earlier resumes of its room.
 		}
-	case existing != nil && existing.entry.Content.EnforcesStage && !j.session.enforcesStage:
-		m.failJoin(j, errNodeLacksStage) // P9. The SDK is the same, and the room may get a stage at any time.
-		j.session.closeConnection(errNodeLacksStage)
 	case existing != nil:
 		// It is a resume, or a retry on another connection has created the membership.
 		m.bindSession(existing, j)

@@ -54,8 +54,6 @@ func (t *Table) ensurePeer(serverName string) *peer {
 	return p
 }
 
-func (p *peer) lacksNotices() bool { return p.ProtocolVersion != nil && *p.ProtocolVersion == 0 }
-
 func (p *peer) setUnsent(isUnsent bool) {
 	if p.isUnsent != isUnsent {
 		p.isUnsent = isUnsent
@@ -104,7 +102,7 @@ func (t *Table) Flush() {
 func (t *Table) MarkApplied() { t.rows.MarkApplied() }
 
 func (p *peer) advance() {
-	isReachable := !p.lacksNotices() && p.table.options.Directory.IsActive(p.Name)
+	isReachable := p.table.options.Directory.IsActive(p.Name)
 	if isReachable && p.IsLinked() && !p.hasSubscribed {
 		p.hasSubscribed = true
 		p.send(&pb.NoticeMessage{Body: &pb.NoticeMessage_Subscription{Subscription: true}})

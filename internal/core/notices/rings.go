@@ -57,11 +57,8 @@ func (r *rings) indexRing(key store.NoticeKey, previous, next *pb.Notice) {
 	}
 }
 
-// AdmitRing charges one ring to the caller, and fails if it is above its rate or the user's server is known to lack rings.
+// AdmitRing charges one ring to the caller, and fails if it is above its rate.
 func (t *Table) AdmitRing(callerID, userID string) error {
-	if err := t.CheckSupport(userID); err != nil {
-		return err
-	}
 	pair := ringPair{callerID, userID}
 	allowance := t.allowances[pair]
 	if overdraft := allowance.Spend(t.options.Now, ringInterval, ringBurstCount*ringInterval); overdraft > 0 {
@@ -71,16 +68,8 @@ func (t *Table) AdmitRing(callerID, userID string) error {
 	return nil
 }
 
-// CheckSupport fails if the server of userID is known to run release 0.3.
-func (t *Table) CheckSupport(userID string) error {
-	if serverName := event.GetServerName(userID); !t.isLocal(userID) && t.ensurePeer(serverName).lacksNotices() {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server %s runs release 0.3, which cannot ring its users; upgrade it", serverName)
-	}
-	return nil
-}
-
 // Ring replaces this server's ring of a user in a room. It needs the user, the room and the sender in ring, and takes ownership
-// of it. A duration of zero only deletes. The result is closed once the user's server has the change, or is known to lack rings.
+// of it. A duration of zero only deletes. The result is closed once the user's server has the change, or is revoked.
 func (t *Table) Ring(ring *pb.Notice, duration time.Duration) (settled <-chan struct{}) {
 	ring.IsRing, ring.Id, ring.EndElapsedUs = true, make([]byte, len(event.ID{})), int64(t.options.GetElapsedTime().Add(duration))
 	rand.Read(ring.Id)

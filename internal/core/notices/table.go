@@ -143,7 +143,7 @@ func (t *Table) closeInvite(ended *pb.Notice) {
 }
 
 // ObserveMember follows a change of the member event of userID in state, if that event was or is an invite. A server also announces
-// another server's invite to its own user, since release 0.3 announces none.
+// another server's invite to its own user, since a stored invite of release 0.3 has no announcement.
 func (t *Table) ObserveMember(state *room.Graph, userID string) {
 	if event.IsServerUserID(userID) { // It has no login.
 		return

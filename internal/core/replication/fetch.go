@@ -287,7 +287,7 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 			page.Events, page.Withheld = m.readFormerEvents(reader, served)
 		}
 		page.Deletions = r.encodeDeletions(cursors)
-		if len(page.Events) >= minPackedEventCount && reader.Peer.unpacksEvents() {
+		if len(page.Events) >= minPackedEventCount {
 			if page.PackedEvents = event.PackEvents(page.Events); page.PackedEvents != nil {
 				page.Events = nil
 			}
@@ -307,13 +307,8 @@ func (o *Origin) selectPage(cursors []stream.Watermark) (_ []stream.Watermark, s
 		return cursors, MaxPageSize
 	}
 	cursors = slices.DeleteFunc(cursors, func(cursor stream.Watermark) bool { return cursor.Stream.Class != event.ClassControl })
-	if o.Peer.unpacksEvents() {
-		return cursors, MaxAnswerSize
-	}
-	return cursors, MaxPageSize
+	return cursors, MaxAnswerSize
 }
-
-func (p *Peer) unpacksEvents() bool { return p.ProtocolVersion != nil && *p.ProtocolVersion > 0 }
 
 // IsAwaitingPeer reports whether a participant has yet to renew the room, or to return an event of this server.
 // isAwaited selects the peers that count.

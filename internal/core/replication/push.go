@@ -40,7 +40,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 	renewals := forwardedRenewalCache{}
 	for _, remote := range r.ListRemoteOrigins() {
 		m.checkExit(remote)
-		if !remote.Peer.isLinked || r.IsWithheldFrom(remote.Peer) {
+		if !remote.Peer.isLinked {
 			continue
 		}
 		m.askForOmittedOffers(remote) // It may have been a non-member server.
@@ -130,7 +130,7 @@ func (o *Origin) wasAdmitted() bool {
 
 // MayRead reports whether a server is sent the room's events.
 func (m *Machine) MayRead(o *Origin) bool {
-	return (o.IsParticipant || m.now < o.bootstrapAccessUntil) && !o.Room.IsWithheldFrom(o.Peer)
+	return o.IsParticipant || m.now < o.bootstrapAccessUntil
 }
 
 func newNotInRoomError(serverName string) error {

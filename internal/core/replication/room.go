@@ -30,7 +30,6 @@ type Room struct {
 	// hash names the room in an announcement.
 	hash    []byte
 	history History
-	version uint32
 	// directory says which participants are revoked.
 	directory Directory
 	// bootstrap is set while this server is bootstrapping the room.

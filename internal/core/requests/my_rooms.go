@@ -124,7 +124,7 @@ func (s MyRoomsRequests) RingUser(ctx context.Context, roomID string, caller Cal
 	if err != nil {
 		return false, err
 	}
-	return s.waitForRing(ctx, settled, userID)
+	return s.waitForRing(ctx, settled), nil
 }
 
 // resolveCallee returns the login IDs of typedID that are joined or invited. They are of one server.
@@ -148,14 +148,10 @@ func (s MyRoomsRequests) ringUsers(roomID string, caller Caller, userIDs []strin
 	return settled
 }
 
-func (s MyRoomsRequests) waitForRing(ctx context.Context, settled <-chan struct{}, userID string) (isDelivered bool, _ error) {
+func (s MyRoomsRequests) waitForRing(ctx context.Context, settled <-chan struct{}) (isDelivered bool) {
 	waitContext, cancel := context.WithTimeout(ctx, ringDeliveryTimeout)
 	defer cancel()
-	if err := s.host.Wait(waitContext, settled); err != nil {
-		return false, nil // The ring is stored.
-	}
-	err := s.host.Run(ctx, func() error { return s.rooms.Notices.CheckSupport(userID) })
-	return err == nil, err
+	return s.host.Wait(waitContext, settled) == nil // After a timeout, the ring stays stored.
 }
 
 // InviteAndRing invites typedID, and rings that user until the time ringUntil of this server's wall clock.
@@ -183,7 +179,7 @@ func (s MyRoomsRequests) InviteAndRing(ctx context.Context, roomID string, calle
 	})
 	response := &pb.InviteUserResponse{Receipt: receipt}
 	if err == nil {
-		response.IsRingDelivered, _ = s.waitForRing(ctx, settled, loginIDs[0]) // A refusal would mean that the invite has failed.
+		response.IsRingDelivered = s.waitForRing(ctx, settled)
 	}
 	return response, nil
 }

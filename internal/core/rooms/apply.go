@@ -283,9 +283,6 @@ func (r *Room) dateRemoval(added *event.Event, source graph.Source) elapsed.Time
 		added.Signed.RemovalElapsedUs = int64(r.table.GetElapsedTime())
 	}
 	r.table.RequestCheckpoints()
-	if age := r.table.Clock.WallTime().Sub(time.UnixMilli(added.Body.CreatedAtMs)); added.Signed.RemovalElapsedUs == 0 && source == graph.FromPeer && age >= 0 {
-		return r.table.GetElapsedTime().Add(-age) // Release 0.3 states no age. Unlike zero, this date can refuse a join, and admits none.
-	}
 	return elapsed.Time(added.Signed.RemovalElapsedUs)
 }
 

@@ -44,7 +44,6 @@ func (r *Room) ApplyGraphUpdate() {
 		r.Control.StartRebuild()
 	}
 	update := r.Control.TakeUpdate()
-	r.SetVersion(r.GetState().GetVersion())
 	r.Stage.observeChanges(update.Changes, update.IsRebuilt)
 	for _, write := range update.Writes {
 		write(r.table.GetWrites())

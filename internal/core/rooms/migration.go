@@ -9,7 +9,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// This file moves the rooms of version 2, which release 0.3 still creates, to version 3; see room/migration.go.
+// This file moves the stored rooms of version 2 to version 3; see room/migration.go.
 
 // isMigrating reports whether Migrate may have an event to write.
 func (r *Room) isMigrating() bool {

@@ -8,9 +8,9 @@ import (
 
 // isSuspect is Roster.IsSuspect. The revocation of a server ends the suspicions that it has caused.
 func (r *Room) isSuspect(entry *roster.Entry) (isSuspect bool) {
-	// A server of release 0.3 lists the target of a retained ban, and rosters must agree.
+	// The target of a retained ban is listed until its own server has applied the ban, since rosters must agree.
 	if isSuspect = r.GetState().HasRetainedBan(entry.UserID); isSuspect && !entry.IsUnconfirmed() {
-		r.table.Logger.Warn("a banned user is in the call, and gets no keys from this server; repeat the ban, or upgrade that user's server", "room", r.ID, "user", entry.UserID)
+		r.table.Logger.Warn("a banned user is in the call, and gets no keys from this server; repeat the ban", "room", r.ID, "user", entry.UserID)
 	}
 	serverNames := r.Control.ListSuspectingServers(entry.UserID, entry.ID)
 	if representative := r.Attendees.getRepresentative(entry.UserID); representative != entry.UserID {

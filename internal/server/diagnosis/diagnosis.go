@@ -310,7 +310,7 @@ func (d *diagnosis) formatFinding(key findingKey, users string, ageSeconds uint3
 	case pb.FindingCause_FINDING_CAUSE_SERVER_UNCONFIRMED:
 		return fmt.Sprintf("Server %s has not confirmed its members%s, so senders withhold their keys from %s. It is stalled, recovering or cut off.", subject, duration, users)
 	case pb.FindingCause_FINDING_CAUSE_NODE_SILENT:
-		return fmt.Sprintf("Node %s did not answer, so its devices are described only by their keep-alives. It is down, cut off, or of release 0.3.", subject)
+		return fmt.Sprintf("Node %s did not answer, so its devices are described only by their keep-alives. It is down or cut off.", subject)
 	case pb.FindingCause_FINDING_CAUSE_STALE_PIN:
 		return fmt.Sprintf("Stale pin: the identity key of %s contradicts the pin of %s, so neither side decrypts the other. They must compare that key, and pin it again.", subject, users)
 	case pb.FindingCause_FINDING_CAUSE_DEVICE_DISCONNECTED:

@@ -153,8 +153,6 @@ function joinCall(context: PageContext, rejoinState?: RejoinState): void {
   call.on("state", ({ phase }) => {
     context.media.setRedialsPaused(phase === "joining" || phase === "reconnecting");
     if (phase === "joined") recordGuestJoin(link);
-    // A node of release 0.3 reports no state in the call.
-    if (phase === "joined" && !call.getRoom()) room.refreshSettings().catch(console.warn);
     renderPage(context);
   });
   setVisible("join-form", false);

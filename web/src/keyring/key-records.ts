@@ -5,7 +5,7 @@ import type { KeyIndex } from "./media-key.js";
 
 export const ciphertextSize = 48;
 const bucketCiphertextSize = 28;
-/** The size of a record of release 0.3. */
+/** The size of a record in a frame without `hasShortRecords`. */
 export const keyRecordSize = 4 + 8 + ciphertextSize;
 const maxGeneration = 2 ** 48 - 1;
 const kinds = ["plain", "enrolment", "bucket"] as const;
@@ -22,7 +22,7 @@ export interface KeyRecord {
   readonly ciphertext: Bytes;
 }
 
-/** Decodes the whole records of release 0.3 in `keys`. */
+/** Decodes the whole records in the `keys` of a frame without `hasShortRecords`. */
 export function decodeLongRecords(keys: Uint8Array): KeyRecord[] {
   const view = new DataView(keys.buffer, keys.byteOffset, keys.length);
   return Array.from({ length: Math.floor(keys.length / keyRecordSize) }, (_, position) => {

@@ -14,7 +14,7 @@ import { Client, type ClientOptions, type Clock, type Socket } from "../../src/i
 import { waitUntil } from "./wait.js";
 
 export const options = { serverUrl: "https://a.example", token: "token", deviceId: "device", userId: "@user:a" };
-export const welcome = { userId: options.userId, hasCrossOriginHealthCheck: true };
+export const welcome = { userId: options.userId, hasStage: true };
 
 /** A task queue of the SDK yields through a MessagePort, whose message can arrive after a timer. */
 async function waitUntilIdle(): Promise<void> {

@@ -23,7 +23,7 @@ function openRoom() {
   const send = (body: MessageBody, requestId: number) =>
     body.case === "lobbyRequest" && requests.push({ requestId, counter: body.value.version?.counter });
   const room = new LobbyRoom({ ...options, clock } as unknown as Device, "!room:a", true, () => undefined);
-  const connect = () => room.start({ send } as unknown as Connection, true);
+  const connect = () => room.start({ send } as unknown as Connection);
   const answerRequest = (counter: bigint, fields: Exclude<MessageInitShape<typeof LobbyRosterSchema>, LobbyRoster>) => {
     const roster = create(LobbyRosterSchema, { hasNames: true, ...fields });
     const version = { $typeName: "rollcall.v1.RosterVersion", replicaId: 1n, counter } as const;

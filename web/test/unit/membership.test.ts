@@ -26,7 +26,6 @@ async function createFixture() {
     leftIds: new Set(),
     findPin: () => undefined,
     sendKeepAlive: () => undefined,
-    acceptsPinReports: () => false,
     skipsFirstKeyWait: () => false,
     onChange: () => undefined,
     onKeyChange: () => undefined,

@@ -26,7 +26,7 @@ test("a request that release 0.3 would execute in part is refused by name, and n
   await assert.rejects(rooms.createRoom({ roomVersion: 4 }), { code, message: /room_version .* release 0\.3/ });
   await assert.rejects(rooms.endCall({ closesCall: true }), { code, message: /closes_call .* release 0\.3/ });
   await assert.rejects(rooms.inviteUser({ ringUntil: timestampFromMs(1) }), { code, message: /ring_until .* 0\.3/ });
-  await assert.rejects(rooms.upgradeRoom({}), { code, message: /UpgradeRoom, as release 0\.3 does/ });
+  await assert.rejects(rooms.upgradeRoom({}), { code, message: /lacks .*UpgradeRoom; upgrade it/ });
   assert.deepEqual(executedMethods, []);
 
   await rooms.createRoom({ roomVersion: 3 });

@@ -175,11 +175,11 @@ describe("createServices", { concurrency: true }, () => {
     });
   }
 
-  test("ends the idle stream of a server before release 0.3 by name", async (context) => {
+  test("ends a stream that has no keep-alives", async (context) => {
     const { admin } = await startServer(context, (response) => {
       response.writeHead(200, streamHeaders).write(emptyMessage);
     });
-    await assert.rejects(readToEnd(admin.watchRosters({}, { timeoutMs: 6_000 })), /release 0\.3/);
+    await assert.rejects(readToEnd(admin.watchRosters({}, { timeoutMs: 6_000 })), /not even a keep-alive/);
   });
 
   test("keeps a stream whose response arrives slowly", async (context) => {

@@ -248,8 +248,8 @@ test("a listener with a downlink of 24 kbit/s gets a roster of 40 KB, and then s
   assert.deepEqual([call.getState().phase, sockets.length], ["joined", 2]);
 });
 
-test("a server before release 0.3 is refused by name", async () => {
+test("a server of release 0.3 is refused by name", async () => {
   const { lobby, socket } = await openLobby();
   socket.deliver({ case: "welcome", value: { userId: options.userId, serverName: "a.example" } });
-  await assert.rejects(lobby.waitConnected(), /"a.example" runs a release before 0.3/);
+  await assert.rejects(lobby.waitConnected(), /"a.example" runs release 0.3 or earlier/);
 });
