@@ -78,11 +78,31 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 }
 
 func (l *EdgeLink) handleInput(input *pb.SessionInput, writtenAt clock.Time, part *prefetchedPart) {
-	if request := input.GetRequest(); request.GetLobbyRequest() != nil {
+	request := input.GetRequest()
+	if userID := l.edge.FindUserID(input.Session); request != nil && userID != "" {
+		if err := l.engine.admitInput(userID, getRequestKind(request)); err != nil {
+			l.edge.RefuseRequest(input.Session, request.RequestId, err)
+			return
+		}
+	}
+	if request.GetLobbyRequest() != nil {
 		l.handleLobbyRequest(input.Session, request)
 	} else {
 		l.adoptRequestedRoom(input.Session, request)
 		l.engine.calls.HandleInput(l.edge, input, writtenAt, part.findKeys(request.GetJoin()))
+	}
+}
+
+func getRequestKind(request *pb.ClientMessage) string {
+	switch request.Body.(type) {
+	case *pb.ClientMessage_Join:
+		return "Join"
+	case *pb.ClientMessage_Update:
+		return "Update"
+	case *pb.ClientMessage_Leave:
+		return "Leave"
+	default:
+		return "LobbyRequest"
 	}
 }
 

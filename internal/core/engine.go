@@ -11,6 +11,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -25,6 +26,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/loopstate"
+	"github.com/rollcall/rollcall/internal/core/panics"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
@@ -90,6 +92,10 @@ type Options struct {
 	KeepsVersion2 bool
 	// ComputeMarkDigest returns the key of EdgeBatch.resume_probes that stands for a device.
 	ComputeMarkDigest func(userID, deviceID string) uint32
+	// Panics is that of the process's earlier engines, which have all stopped.
+	Panics *panics.Table
+	// DescribeRequest is nil, or returns the user ID and the procedure of an API request. procedure is empty for any other ctx.
+	DescribeRequest func(ctx context.Context) (userID, procedure string)
 	// AdoptionDelay is zero outside the simulation, where it stands for the time that a large server needs to reach a deferred room.
 	AdoptionDelay time.Duration
 	// GraphTuning is nil outside tests and the simulation.
@@ -145,6 +151,7 @@ func NewIncarnation() (incarnation event.Incarnation) {
 // New loads the active rooms and gives each local entry an overdue lease. It fails if the store
 // cannot be read. The Engine is not ready before MarkRecovered. Run or Close must return before the store is closed.
 func New(options Options) (*Engine, error) {
+	options.Panics = cmp.Or(options.Panics, &panics.Table{})
 	e := &Engine{
 		options:  options,
 		loop:     loopstate.New(options.Store, options.Clock, options.ElapsedClock),
@@ -191,7 +198,7 @@ func New(options Options) (*Engine, error) {
 			e.rooms.Listings.NotifyUser(userID, store.RoomHash{})
 		},
 	}, rules)
-	e.erasures = account.NewErasures(account.ErasureOptions{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.loop.Pipeline}, erasures)
+	e.erasures = account.NewErasures(account.ErasureOptions{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.loop.Pipeline, Logger: options.Logger}, erasures)
 	e.rooms = rooms.New(rooms.Options{
 		State: e.loop, ServerName: options.ServerName, Incarnation: options.Incarnation, GetSigningKey: options.GetSigningKey, Directory: options.Directory,
 		Mirror: options.Mirror, GetPublishedRoom: options.GetPublishedRoom, CheckQuarantine: options.CheckQuarantine, KeepsVersion2: options.KeepsVersion2,
@@ -221,8 +228,8 @@ func New(options Options) (*Engine, error) {
 	return e, nil
 }
 
-// Run commits batches and runs the timers until ctx ends or the store fails, which is the only
-// error. It then fails every waiting request.
+// Run commits batches and runs the timers until ctx ends, the store fails or the event loop panics. The last two are
+// errors. It then fails every waiting request.
 func (e *Engine) Run(ctx context.Context) error {
 	tickContext, stopTicks := context.WithCancel(ctx)
 	var ticker sync.WaitGroup

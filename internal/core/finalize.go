@@ -101,6 +101,7 @@ func (e *Engine) newPipeline() *commit.Pipeline {
 			err = e.submit(&task{lane: commitLane, change: func() error {
 				e.finalizeBatch()
 				finalized = e.loop.Pipeline.TakeBatch(e.loop.Now, e.calls.IsOverloaded())
+				e.options.Panics.StartBatch()
 				if e.recovery.IsServing() {
 					e.rooms.Deferred.MarkPublished() // The requests that it resumes belong to the next batch.
 				}

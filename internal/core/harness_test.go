@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -80,6 +81,8 @@ type testServer struct {
 	signingDelay  atomic.Int64
 	// clock replaces the federation's clock for the engine, if it is set.
 	clock clock.Clock
+	// expectedError is the result of Engine.Run.
+	expectedError error
 	// tuning is that of the running engine. Tests change it in an iteration.
 	tuning *graph.Tuning
 	jobs   jobThrottle
@@ -169,7 +172,7 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 	running.Go(func() { packets.Run(ctx) })
 	started := s.engine
 	running.Go(func() {
-		if err := started.Run(ctx); err != nil {
+		if err := started.Run(ctx); !errors.Is(err, s.expectedError) {
 			f.t.Errorf("server %s: Run: %v", s.name, err)
 		}
 	})

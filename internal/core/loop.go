@@ -1,11 +1,11 @@
 package core
 
 import (
-	"fmt"
 	"runtime/debug"
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/panics"
 	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 )
@@ -33,7 +33,8 @@ const (
 	// laneCapacity only saves wake-ups: further submitters wait in order too.
 	laneCapacity = 64
 	// maxTaskDuration is the time after which a task of submitGroup starts no further change.
-	maxTaskDuration = 2 * time.Millisecond
+	maxTaskDuration       = 2 * time.Millisecond
+	maxLoggedSuspectCount = 10
 )
 
 // task is one input of the event loop.
@@ -43,10 +44,9 @@ type task struct {
 	// needsCommit has the open batch committed after change.
 	needsCommit bool
 
-	// done is closed when err and panicMessage are valid.
-	done         chan struct{}
-	err          error
-	panicMessage string
+	// done is closed when err is valid.
+	done chan struct{}
+	err  error
 }
 
 func (e *Engine) startLoop() {
@@ -125,15 +125,13 @@ func (e *Engine) takeTask() (next *task) {
 
 func (e *Engine) runTask(t *task) {
 	defer func() {
-		if cause := recover(); cause != nil {
-			t.panicMessage = fmt.Sprintf("%v\n%s", cause, debug.Stack())
-		}
 		close(t.done)
 		// The goroutine that is woken last runs first.
 		if t.needsCommit || e.loop.Err != nil {
 			e.loop.Pipeline.Wake()
 		}
 	}()
+	defer e.recoverPanic(&t.err) // It covers the end of the iteration.
 	t.err = e.runIteration(t.change)
 }
 
@@ -143,7 +141,8 @@ func (e *Engine) runIteration(change func() error) (err error) {
 		return e.loop.Err
 	}
 	defer e.graphs.EndIteration()
-	defer e.recoverPageError(&err)
+	defer e.recoverPanic(&err)
+	e.options.Panics.StartIteration()
 	gap, pause := e.loop.StartIteration()
 	e.replication.SetTime(e.loop.Now)
 	e.calls.SetTime(e.loop.Now)
@@ -169,8 +168,7 @@ func (e *Engine) executeEffects() {
 	}
 }
 
-// submit returns the error of the task's change, or the error that has stopped the engine. A panic of the change
-// continues in the caller, so that one in an API request ends only that request.
+// submit returns the error of the task's change, or the error that has stopped the engine.
 func (e *Engine) submit(t *task) error {
 	t.done = make(chan struct{})
 	select {
@@ -186,9 +184,6 @@ func (e *Engine) submit(t *task) error {
 		default:
 			return e.loop.Err
 		}
-	}
-	if t.panicMessage != "" {
-		panic(t.panicMessage)
 	}
 	return t.err
 }
@@ -225,11 +220,24 @@ func (e *Engine) WaitForQueues() {
 	_ = e.submit(&task{lane: peerLane, change: func() error { return nil }}) // A stopped engine has no backlog.
 }
 
-// recoverPageError is deferred in each iteration. It turns a failure of the page file into a failure of the
-// store, so the next Engine rebuilds the graph from its events.
-func (e *Engine) recoverPageError(result *error) {
-	if err := paged.ConvertPanic(recover()); err != nil {
-		e.loop.CheckStore(err)
-		*result = e.loop.Err
+// recoverPanic is deferred in each iteration. A panic stops the engine as a failed write does, so the open batch is discarded and
+// the next Engine starts as after a crash. One of the page file is a failure of the store.
+func (e *Engine) recoverPanic(result *error) {
+	switch cause := recover().(type) {
+	case nil:
+		return
+	case *paged.FileError:
+		e.loop.CheckStore(cause)
+	default:
+		stack := debug.Stack()
+		suspects, err := e.options.Panics.RecordPanic(cause, stack, e.loop.Now)
+		e.options.Logger.Error("the event loop has panicked; report this defect", "cause", cause, "suspects", suspects[:min(len(suspects), maxLoggedSuspectCount)], "stack", string(stack))
+		e.loop.Stop(err)
 	}
+	*result = e.loop.Err
+}
+
+// admitInput precedes each input that a caller can repeat.
+func (e *Engine) admitInput(caller, kind string) error {
+	return e.options.Panics.AdmitInput(panics.Source{Caller: caller, Kind: kind}, e.loop.Now)
 }

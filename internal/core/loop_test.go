@@ -20,6 +20,7 @@ import (
 	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/loopstate"
+	"github.com/rollcall/rollcall/internal/core/panics"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
@@ -125,22 +126,10 @@ func TestPeersWithShortTasksGetAsMuchTimeAsEdgesWithLongOnes(t *testing.T) {
 	})
 }
 
-func TestPanicOfATaskContinuesInItsSubmitter(t *testing.T) {
-	runWithEngine(t, func(e *Engine) {
-		defer func() {
-			if cause := fmt.Sprint(recover()); !strings.HasPrefix(cause, "defect\n") {
-				t.Errorf("recovered %q, expected the task's panic and stack", cause)
-			}
-			must(0, e.CheckReady())
-		}()
-		_ = e.stage(func() error { panic("defect") })
-	})
-}
-
 func TestStopFailsTheWaitingTasksWithoutRunningThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := &Engine{
-			options: Options{Clock: clock.NewRuntime(), Metrics: NewMetrics(nil)}, stopped: make(chan struct{}), loop: &loopstate.State{Clock: clock.NewRuntime(), Pipeline: commit.New(commit.Options{})}, graphs: &graph.Pool{},
+			options: Options{Clock: clock.NewRuntime(), Metrics: NewMetrics(nil), Panics: &panics.Table{}}, stopped: make(chan struct{}), loop: &loopstate.State{Clock: clock.NewRuntime(), Pipeline: commit.New(commit.Options{})}, graphs: &graph.Pool{},
 			rooms:    &rooms.Table{},
 			recovery: recovery.New(recovery.Options{}), calls: call.New(call.Options{}), replication: replication.New(replication.Options{}),
 		}

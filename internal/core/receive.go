@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/core/inbound"
+	"github.com/rollcall/rollcall/internal/core/panics"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/core/rooms"
@@ -59,6 +60,9 @@ type sender struct {
 }
 
 func (from *sender) applyInput(input inbound.Input) error {
+	if err := from.engine.admitInput(from.Name, panics.PeerMessages); err != nil {
+		return err
+	}
 	switch body := input.Body.(type) {
 	case *pb.ReplicationMessage_Renewal:
 		return from.handleRenewal(body.Renewal, replication.FullRenewal, input.Dating)

@@ -128,12 +128,23 @@ func (e *Engine) runRequest(ctx context.Context, queue lane, start func(finish f
 		}
 	}
 	var request roomsync.Request
+	var userID, procedure string
+	if e.options.DescribeRequest != nil {
+		userID, procedure = e.options.DescribeRequest(ctx)
+	}
 	attempt = func() {
-		if ctx.Err() == nil {
-			request.ArrivedAt = cmp.Or(request.ArrivedAt, e.loop.Now)
-			e.rooms.Request = request
-			start(finish)
+		if ctx.Err() != nil {
+			return
 		}
+		if procedure != "" {
+			if err := e.admitInput(userID, procedure); err != nil {
+				finish(err)
+				return
+			}
+		}
+		request.ArrivedAt = cmp.Or(request.ArrivedAt, e.loop.Now)
+		e.rooms.Request = request
+		start(finish)
 	}
 	if err := e.submit(&task{lane: queue, change: func() error { attempt(); return nil }, needsCommit: true}); err != nil {
 		return err

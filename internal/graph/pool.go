@@ -144,6 +144,7 @@ func (p *Pool) Close() {
 
 // EndIteration starts the jobs that the iteration has made necessary, and unlocks the graphs that it has used.
 func (p *Pool) EndIteration() {
+	defer p.unlockHeldGraphs() // After a panic, Close must not wait for a job that needs one.
 	for _, g := range p.held {
 		g.startDueJobs()
 		if g.hasJob() {
@@ -153,6 +154,11 @@ func (p *Pool) EndIteration() {
 			g.isTimed, p.timed = true, append(p.timed, g)
 		}
 		p.sweeps.addGraph(g)
+	}
+}
+
+func (p *Pool) unlockHeldGraphs() {
+	for _, g := range p.held {
 		g.isHeld = false
 		g.unlock()
 	}

@@ -12,9 +12,11 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/core/account"
@@ -357,6 +359,8 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		Store:             r.store,
 		Mirror:            r.mirror,
 		GetLogDepth:       r.mirror.GetDepth,
+		Panics:            &s.panics,
+		DescribeRequest:   describeRequest,
 		AdoptionDelay:     s.AdoptionDelay,
 		GraphTuning:       s.GraphTuning,
 		HasOtherNodes:     r.leadership != nil,
@@ -442,4 +446,12 @@ func (r *run) HandleMessages(link federation.Link, lane federation.Lane, message
 	default:
 		return r.engine.HandleMessages(link, lane, messages)
 	}
+}
+
+// describeRequest is that of core.Options.
+func describeRequest(ctx context.Context) (userID, procedure string) {
+	if info, isRequest := connect.CallInfoForHandlerContext(ctx); isRequest {
+		return auth.GetIdentity(ctx).UserID, info.Spec().Procedure
+	}
+	return "", ""
 }

@@ -2,7 +2,7 @@
 //
 // The device listener, the edge and the key routes live as long as the process. Everything behind it is a run: one incarnation,
 // with its own store handle, engine, mirror and links. A storage failure ends the run, callers get
-// STORAGE_FAILED, and a new run recovers exactly as after a crash once the disk works again.
+// STORAGE_FAILED, and a new run recovers exactly as after a crash once the disk works again. So does a panic on the core's event loop.
 //
 // On a server of several nodes only the leader has a run, one for each term (node.go). The other nodes link their edges to
 // it, and pass on API requests and the connections of peers (forward.go). Some may only do that, and have no store (device_node.go).
@@ -30,6 +30,7 @@ import (
 	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/core/loopstate"
+	"github.com/rollcall/rollcall/internal/core/panics"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -83,6 +84,8 @@ type Options struct {
 	MirrorQuota uint64
 	// LeaderDeviceCount is the number of devices from which a leader steers others away. It is zero outside the simulation.
 	LeaderDeviceCount int
+	// ObservePanic is panics.Table.Observe. It is nil outside the simulation.
+	ObservePanic func(cause any, stack []byte)
 }
 
 // server is the part that outlives runs.
@@ -95,6 +98,7 @@ type server struct {
 	gateway       *gateway.Gateway
 	health        healthState
 	elapsedSource *elapsed.Source
+	panics        panics.Table
 	// nodes is nil for a server of one node.
 	nodes *nodeState
 
@@ -111,7 +115,7 @@ type server struct {
 func Run(ctx context.Context, options Options) error { return newServer(options).serve(ctx) }
 
 func newServer(options Options) *server {
-	s := &server{Options: options, loaded: make(chan struct{})}
+	s := &server{Options: options, panics: panics.Table{Observe: options.ObservePanic}, loaded: make(chan struct{})}
 	s.secrets.Store(options.Secrets)
 	return s
 }
@@ -301,7 +305,9 @@ func (s *server) supervise(ctx context.Context) error {
 			s.setRun(nil, nil)
 			continue
 		}
-		s.Logger.Error("the storage failed; nothing is acknowledged until it works again", "error", err)
+		if !errors.Is(err, panics.ErrPanic) {
+			s.Logger.Error("the storage failed; nothing is acknowledged until it works again", "error", err)
+		}
 		s.setRun(nil, loopstate.NewStorageError(err))
 		if s.Clock.Sleep(ctx, reopenInterval) != nil {
 			return nil //nolint:nilerr // The end of ctx is a normal shutdown.

@@ -58,6 +58,8 @@ type Server struct {
 	isOutOfPorts atomic.Bool
 	// wrapConnection, if set, replaces each connection that a later process dials.
 	wrapConnection func(net.Conn) net.Conn
+	// editOptions, if set, changes the options of each later process.
+	editOptions func(*server.Options)
 	// process is nil while the server is killed.
 	process atomic.Pointer[process]
 }
@@ -148,6 +150,9 @@ func (s *Server) Start() error {
 		MirrorQuota:       s.mirrorQuota,
 		LeaderDeviceCount: f.leaderDeviceCount,
 		Terminate:         termination.Done(),
+		ObservePanic: func(cause any, stack []byte) {
+			f.recordFailure(fmt.Errorf("the event loop of server %s panicked: %v\n%s", s.Name, cause, stack))
+		},
 		Dial: func(dialContext context.Context, network, address string) (net.Conn, error) {
 			if err := ctx.Err(); err != nil {
 				return nil, err
@@ -170,6 +175,9 @@ func (s *Server) Start() error {
 			}
 			return s.host.Listen("tcp", address)
 		},
+	}
+	if s.editOptions != nil {
+		s.editOptions(&options)
 	}
 	s.process.Store(started)
 	f.processes.Go(func() {

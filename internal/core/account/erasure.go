@@ -1,6 +1,7 @@
 package account
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/rollcall/rollcall/internal/retention"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// MaxErasureCountPerOrigin bounds the users of one other server whose erasures this server keeps. It confirms no further one.
+const MaxErasureCountPerOrigin = 100_000
 
 type erasureKey struct {
 	origin string
@@ -30,6 +34,7 @@ type ErasureOptions struct {
 	Directory   *directory.Holder
 	Replication *replication.Machine
 	Pipeline    *commit.Pipeline
+	Logger      *slog.Logger
 }
 
 // Erasures tracks the requests that every server delete the call events that a user sent before a given time. It sends this
@@ -44,8 +49,12 @@ type Erasures struct {
 	// latestBeforeMs is the greatest BeforeMs among the erasures of each origin. No erasure covers a later event,
 	// so ObserveEvent need not hash its sender.
 	latestBeforeMs map[string]int64
-	// deferred has the requests that arrived before MarkReplayed.
-	deferred    []*pb.Erasure
+	// countsByOrigin counts the keys of byKey, and deferredCounts those of deferred.
+	countsByOrigin, deferredCounts map[string]int
+	// refusedOrigins have exceeded MaxErasureCountPerOrigin in this run.
+	refusedOrigins map[string]bool
+	// deferred has, for each user, the greatest BeforeMs of the requests that arrived before MarkReplayed.
+	deferred    map[erasureKey]int64
 	hasReplayed bool
 	// askedDirectory is the directory of the last AskNewServers.
 	askedDirectory *directory.Directory
@@ -60,6 +69,7 @@ type Erasures struct {
 // NewErasures returns a table with the stored erasures.
 func NewErasures(options ErasureOptions, stored []*pb.Erasure) *Erasures {
 	t := &Erasures{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64)}
+	t.countsByOrigin, t.deferredCounts, t.refusedOrigins, t.deferred = make(map[string]int), make(map[string]int), make(map[string]bool), make(map[erasureKey]int64)
 	t.Started = make(chan struct{}, 1)
 	for _, erasure := range stored {
 		t.addErasure(erasure)
@@ -161,6 +171,9 @@ func (t *Erasures) addErasure(added *pb.Erasure) {
 	for _, name := range t.byKey[key].GetUnconfirmedServers() {
 		t.options.Replication.ReleaseLink(t.options.Replication.EnsurePeer(name))
 	}
+	if t.byKey[key] == nil {
+		t.countsByOrigin[key.origin]++
+	}
 	t.byKey[key], t.latestBeforeMs[key.origin] = added, max(t.latestBeforeMs[key.origin], added.BeforeMs)
 	if !added.IsDone {
 		t.pending[key] = proto.CloneOf(added)
@@ -236,25 +249,35 @@ func (t *Erasures) confirmErasure(erasure *pb.Erasure) {
 // HandleRequest applies the request to the call events about a user of p, and to no others.
 func (t *Erasures) HandleRequest(p *replication.Peer, request *pb.Erasure) {
 	erasure := &pb.Erasure{Origin: p.Name, UserHash: request.UserHash, BeforeMs: request.BeforeMs}
-	if t.hasReplayed {
+	key := getErasureKey(erasure)
+	isNewUser := t.byKey[key] == nil && t.deferred[key] == 0
+	switch {
+	case isNewUser && t.countsByOrigin[p.Name]+t.deferredCounts[p.Name] >= MaxErasureCountPerOrigin:
+		if !t.refusedOrigins[p.Name] {
+			t.refusedOrigins[p.Name] = true
+			t.options.Logger.Error("refusing a server's erasures of further users, because it has reached its quota", "peer", p.Name, "quota", MaxErasureCountPerOrigin)
+		}
+	case t.hasReplayed:
 		t.commitErasure(erasure)
-	} else {
+	default:
 		// Applying the request appends to the mirrored log, which must wait until the log has been recovered from
 		// the mirrors.
-		t.deferred = append(t.deferred, erasure)
+		if t.deferred[key] = max(t.deferred[key], request.BeforeMs); isNewUser {
+			t.deferredCounts[p.Name]++
+		}
 	}
-	if known := t.byKey[getErasureKey(erasure)]; known.GetBeforeMs() >= request.BeforeMs {
+	if known := t.byKey[key]; known.GetBeforeMs() >= request.BeforeMs {
 		t.confirmErasure(known)
 	}
 }
 
 // MarkReplayed records that recovery from the mirrors has ended, and handles the requests that waited for it.
 func (t *Erasures) MarkReplayed() {
-	t.hasReplayed = true
-	for _, erasure := range t.deferred {
-		t.HandleRequest(t.options.Replication.EnsurePeer(erasure.Origin), erasure)
+	deferred := t.deferred
+	t.hasReplayed, t.deferred, t.deferredCounts = true, nil, nil
+	for key, beforeMs := range deferred {
+		t.HandleRequest(t.options.Replication.EnsurePeer(key.origin), &pb.Erasure{UserHash: key.user[:], BeforeMs: beforeMs})
 	}
-	t.deferred = nil
 }
 
 // HandleConfirmation records that p has erased the events of a local user.

@@ -100,6 +100,19 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 	}
 }
 
+// FindUserID returns the user of the edge's session number, or "" if that is not open.
+func (e *Edge) FindUserID(number uint64) string {
+	if s := e.sessions[number]; s != nil {
+		return s.userID
+	}
+	return ""
+}
+
+// RefuseRequest answers a request of the open session number in place of HandleInput.
+func (e *Edge) RefuseRequest(number uint64, requestID uint32, cause error) {
+	e.sessions[number].refuseRequest(requestID, cause)
+}
+
 // FinishBatch applies the keep-alives and Close inputs of a batch, after HandleInput has had its inputs. The
 // batch's two lists of keep-alives must have equal lengths. convertTime returns a lower bound, on the machine's
 // clock, of a time on the edge's.

@@ -8,6 +8,8 @@
 
 **Fix.** The leader keeps only the last heartbeat answer of a probed follower, and passes it to Raft once in each heartbeat interval. Raft's read confirmations are cumulative, so the last answer confirms all earlier reads. The kept answers belong to the term, and end with it.
 
+On real processes the largest node then peaked at 190 MiB with the pause, and 287 MiB with the slow disk, and the leader stayed. With the slow disk the leader still moves devices to that follower, which sheds them: the slowest join took 8.3 s.
+
 **Rejected.** Coalescing in each round of inputs: a backlog that is read in many short rounds still floods. Sending fewer heartbeats: that delays every read, and a long pause still collects many.
 
 **Cost.** If a majority needs a probed follower, a read waits up to 100 ms more, and so does the repetition of a lost probe.

@@ -35,3 +35,4 @@
 - [A join that a crash left unanswered soon after a restore became a new membership](unanswered-join-after-a-restore.md)
 - [A rollback that no mirror could show revived a membership](undetected-rollback.md)
 - [An offline device rejoins after a disk loss with a short outage](unproven-leases.md)
+- [A panic on the event loop committed its partial write](panic-commits-a-partial-write.md)

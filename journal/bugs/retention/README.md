@@ -47,3 +47,4 @@
 - [A stalled backup kept erased names on the disk](stalled-backup-keeps-erased-names.md)
 - [A stay without an end after retention](stay-without-an-end.md)
 - [A stay that no mirror had dated was deleted early or late](unconfirmed-dates-checked-at-arrival.md)
+- [A peer's erasure requests were kept without a bound](unbounded-erasures-of-a-peer.md)

@@ -41,3 +41,4 @@
 | [remaining-answers](remaining-answers.md) | Small fixes of wrong answers |
 | [returned-record-dates](returned-record-dates.md) | A returned record precedes the start that lost it |
 | [undecided-entries](undecided-entries.md) | A failover neither removes nor adds a member that it is unsure of |
+| [panics](panics.md) | A panic restarts the core, and its suspects are refused |
