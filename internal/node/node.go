@@ -281,7 +281,9 @@ func (n *Node) tick() error {
 		}
 	}
 	if n.tickCount%heartbeatTickCount == 0 {
-		n.stepHeartbeatAnswers()
+		if l := n.getLeadership(); l != nil {
+			l.stepHeartbeatAnswers()
+		}
 		n.sendReports()
 	}
 	n.publishStatus()

@@ -315,7 +315,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 			}
 		}
 	}
-	if decoded.GetType() != raftpb.MsgSnap && !n.deferHeartbeatAnswer(decoded) {
+	if decoded.GetType() != raftpb.MsgSnap && !n.getLeadership().deferHeartbeatAnswer(decoded) {
 		n.stepRaft(decoded)
 	}
 	return nil

@@ -9,21 +9,18 @@ import (
 // heartbeat. The code in this file limits that to one append for each follower and heartbeat interval.
 
 // deferHeartbeatAnswer reports whether message is a probed follower's heartbeat answer, and then keeps it in place of the previous
-// one. The last answer confirms the reads of all earlier ones.
-func (n *Node) deferHeartbeatAnswer(message *raftpb.Message) bool {
-	l := n.getLeadership()
-	if l == nil || message.GetType() != raftpb.MsgHeartbeatResp || n.getProgress(message.GetFrom()).State != tracker.StateProbe {
+// one. The last answer confirms the reads of all earlier ones. l may be nil.
+func (l *Leadership) deferHeartbeatAnswer(message *raftpb.Message) bool {
+	if l == nil || message.GetType() != raftpb.MsgHeartbeatResp || l.node.getProgress(message.GetFrom()).State != tracker.StateProbe {
 		return false
 	}
 	l.heartbeatAnswers[message.GetFrom()] = message
 	return true
 }
 
-func (n *Node) stepHeartbeatAnswers() {
-	if l := n.getLeadership(); l != nil {
-		for _, answer := range l.heartbeatAnswers {
-			n.stepRaft(answer)
-		}
-		clear(l.heartbeatAnswers)
+func (l *Leadership) stepHeartbeatAnswers() {
+	for _, answer := range l.heartbeatAnswers {
+		l.node.stepRaft(answer)
 	}
+	clear(l.heartbeatAnswers)
 }
