@@ -201,6 +201,8 @@ func (e *Engine) applyOriginInput(r *rooms.Room, o *replication.Origin, body any
 		e.replication.HandleRefusal(o, body.Error, body.UserID)
 	case inbound.Checkpoint:
 		e.replication.ApplyCheckpoint(o, body.Marks, body.LiveIDs)
+	case inbound.GrantMessage:
+		e.replication.HandleGrantMessage(o, body.GrantMessage, body.ReceivedPrefixes)
 	case inbound.Deletions:
 		r.HandleDeletions(o, body)
 	case inbound.HistoryRequest:

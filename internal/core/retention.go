@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/retention"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -55,6 +56,7 @@ func (e *Engine) CopyEvents(ctx context.Context, roomID string, originals []*eve
 func (e *Engine) ListPendingErasures() (pending []*pb.Erasure, err error) {
 	err = e.stage(func() error {
 		e.erasures.AskNewServers()
+		e.erasures.RepeatDue(e.loop.ElapsedClock.PeekTimeAt(e.loop.Now))
 		pending = e.erasures.ListPending()
 		return e.rooms.CheckReady()
 	})
@@ -68,10 +70,10 @@ func (e *Engine) TakeOldestArrivalMs() (oldestMs *int64, err error) {
 }
 
 // FinishErasures implements retention.Engine.
-func (e *Engine) FinishErasures(finished []*pb.Erasure) error {
+func (e *Engine) FinishErasures(finished []*pb.Erasure, repeatAt map[*pb.Erasure]elapsed.Time) error {
 	return e.update(func() error {
 		for _, done := range finished {
-			e.erasures.FinishErasure(done)
+			e.erasures.FinishErasure(done, repeatAt[done])
 		}
 		return nil
 	})

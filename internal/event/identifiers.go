@@ -22,6 +22,9 @@ func (id ID) String() string { return "$" + base64.RawURLEncoding.EncodeToString
 // Compare orders IDs by their bytes.
 func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
 
+// GetPrefix returns the first 8 bytes, big-endian.
+func (id ID) GetPrefix() uint64 { return binary.BigEndian.Uint64(id[:]) }
+
 // Incarnation identifies one run of a server.
 type Incarnation [16]byte
 

@@ -6,7 +6,7 @@
 // for all users. The result depends only on the set of grants, not on their order of arrival.
 //
 // Only a grant of the same server supersedes another. So each server's checkpoint has all its revocations that can still matter,
-// also for a peer that lacks the later grants of a third server.
+// also for a peer that lacks the later grants of a third server. silences.go has the narrower rule for silences.
 package grant
 
 import (
@@ -41,6 +41,9 @@ func (g *Grant) getExpiryTime() elapsed.Time {
 	return g.datedAt.Add(time.Duration(g.DurationMs)*time.Millisecond - g.uncountedAge)
 }
 
+// IsOld reports whether g can no longer decide a right, other than by lowering a hand.
+func (g *Grant) IsOld(now elapsed.Time) bool { return now.Sub(g.datedAt) >= maxAge }
+
 // follows reports whether g wins against other, which may be nil.
 func (g *Grant) follows(other *Grant) bool {
 	return other == nil || cmp.Or(cmp.Compare(g.StampUs, other.StampUs), g.ID.Compare(other.ID)) > 0
@@ -56,12 +59,15 @@ func (w *originWinners) findWinner(kind pb.GrantKind, userID string) *Grant {
 
 // Table has the grants that are not superseded. Its zero value is empty.
 type Table struct {
-	byID map[event.ID]*Grant
+	byID     map[event.ID]*Grant
+	byPrefix map[uint64]*Grant
 	// unauthorized has the part of byID whose senders are not known to have been moderators.
 	unauthorized    map[*Grant]bool
 	winnersByOrigin map[string]*originWinners
-	countsByOrigin  map[string]int
-	removed         []*Grant
+	// silences has the winners of the kind SILENCE by user ID.
+	silences                       map[string][]*Grant
+	countsByOrigin, countsBySender map[string]int
+	removed                        []*Grant
 	// Clock has the stamps of all authorised grants.
 	Clock Clock
 }
@@ -73,11 +79,13 @@ func (t *Table) Add(added *event.Event, datedAt elapsed.Time, isAuthorized bool)
 	}
 	if t.byID == nil {
 		t.byID, t.unauthorized, t.countsByOrigin = map[event.ID]*Grant{}, map[*Grant]bool{}, map[string]int{}
-		t.winnersByOrigin = map[string]*originWinners{}
+		t.winnersByOrigin, t.silences = map[string]*originWinners{}, map[string][]*Grant{}
+		t.byPrefix, t.countsBySender = map[uint64]*Grant{}, map[string]int{}
 	}
 	g := &Grant{Event: added, CallGrant: added.Body.GetCallGrant(), datedAt: datedAt}
-	t.byID[added.ID] = g
+	t.byID[added.ID], t.byPrefix[added.ID.GetPrefix()] = g, g
 	t.countsByOrigin[added.Stream.Origin]++
+	t.countsBySender[added.Body.Sender]++
 	if isAuthorized {
 		t.resolveGrant(g)
 	} else {
@@ -85,14 +93,17 @@ func (t *Table) Add(added *event.Event, datedAt elapsed.Time, isAuthorized bool)
 	}
 }
 
-// AuthorizeSenders follows a change of the power levels.
-func (t *Table) AuthorizeSenders(wasModerator func(userID string) bool) {
+// AuthorizeSenders follows each attachment of control events. It returns the grants that it has authorised, in the order of their stamps.
+func (t *Table) AuthorizeSenders(wasModerator func(userID string) bool) (authorized []*Grant) {
 	for g := range t.unauthorized {
 		if wasModerator(g.Body.Sender) {
 			delete(t.unauthorized, g)
 			t.resolveGrant(g)
+			authorized = append(authorized, g)
 		}
 	}
+	slices.SortFunc(authorized, func(a, b *Grant) int { return cmp.Compare(a.StampUs, b.StampUs) })
+	return authorized
 }
 
 func (t *Table) resolveGrant(g *Grant) {
@@ -106,6 +117,10 @@ func (t *Table) resolveGrant(g *Grant) {
 		t.winnersByOrigin[g.Stream.Origin] = own
 	}
 	for _, kind := range slices.Concat(g.GrantedKinds, g.RevokedKinds) {
+		if kind == pb.GrantKind_GRANT_KIND_SILENCE {
+			t.resolveSilence(g)
+			continue
+		}
 		winners := own[kind]
 		if !g.follows(own.findWinner(kind, g.UserId)) {
 			continue
@@ -130,9 +145,14 @@ func (t *Table) resolveGrant(g *Grant) {
 func (t *Table) replaceWinner(winners map[string]*Grant, userID string) {
 	if replaced := winners[userID]; replaced != nil {
 		delete(winners, userID)
-		if replaced.winCount--; replaced.winCount == 0 {
-			t.Remove(replaced.ID)
-		}
+		t.releaseWinner(replaced)
+	}
+}
+
+// releaseWinner drops replaced if it wins for no other kind.
+func (t *Table) releaseWinner(replaced *Grant) {
+	if replaced.winCount--; replaced.winCount == 0 {
+		t.Remove(replaced.ID)
 	}
 }
 
@@ -146,7 +166,7 @@ func (t *Table) findWinner(kind pb.GrantKind, userID string) (winner *Grant) {
 	return winner
 }
 
-// FindGranted returns the winner if it gives the right and has not expired, and otherwise nil.
+// FindGranted returns the winner if it gives the right and has not expired, and otherwise nil. For a silence, use FindSilence.
 func (t *Table) FindGranted(kind pb.GrantKind, userID string, now elapsed.Time) *Grant {
 	if g := t.findWinner(kind, userID); g != nil && now < g.getExpiryTime() && slices.Contains(g.GrantedKinds, kind) {
 		return g
@@ -170,7 +190,12 @@ func (t *Table) Remove(id event.ID) bool {
 	}
 	delete(t.byID, id)
 	delete(t.unauthorized, g)
+	delete(t.byPrefix, id.GetPrefix())
 	t.countsByOrigin[g.Stream.Origin]--
+	if t.countsBySender[g.Body.Sender]--; t.countsBySender[g.Body.Sender] == 0 {
+		delete(t.countsBySender, g.Body.Sender)
+	}
+	t.removeSilence(g)
 	if own := t.winnersByOrigin[g.Stream.Origin]; own != nil {
 		for _, winners := range own {
 			if winners[g.UserId] == g {
@@ -188,7 +213,7 @@ func (t *Table) RemoveOld(now elapsed.Time, oldestLoweredUs int64) (nextExpiryAt
 	for id, g := range t.byID {
 		if expiresAt := g.getExpiryTime(); now < expiresAt && len(g.GrantedKinds) > 0 {
 			nextExpiryAt = min(cmp.Or(nextExpiryAt, expiresAt), expiresAt)
-		} else if now.Sub(g.datedAt) >= maxAge && g.StampUs < oldestLoweredUs {
+		} else if g.IsOld(now) && g.StampUs < oldestLoweredUs {
 			t.Remove(id)
 		}
 	}
@@ -213,6 +238,19 @@ func (t *Table) TakeRemoved() (removed []*Grant) {
 
 // List yields the grants in no particular order.
 func (t *Table) List() iter.Seq[*Grant] { return maps.Values(t.byID) }
+
+// ListPrefixes returns the ID prefixes of the authorised grants.
+func (t *Table) ListPrefixes() (prefixes []uint64) {
+	for prefix, g := range t.byPrefix {
+		if !t.unauthorized[g] {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes
+}
+
+// FindByPrefix returns the grant whose ID has prefix, or nil.
+func (t *Table) FindByPrefix(prefix uint64) *Grant { return t.byPrefix[prefix] }
 
 // IsEmpty reports whether the table has no grant.
 func (t *Table) IsEmpty() bool { return len(t.byID) == 0 }

@@ -41,7 +41,7 @@ func findNaiveGrant(events []*event.Event, kind pb.GrantKind, userID string) eve
 }
 
 func TestWinnersDependOnNoOrderAndSurviveAReload(t *testing.T) {
-	userIDs, kinds := []string{"@x:a", "@y:b"}, []pb.GrantKind{floor, next, silence}
+	userIDs, kinds := []string{"@x:a", "@y:b"}, []pb.GrantKind{floor, next, pb.GrantKind_GRANT_KIND_GUEST_BAN}
 	rapid.Check(t, func(t *rapid.T) {
 		events := make([]*event.Event, rapid.IntRange(1, 12).Draw(t, "count"))
 		for index := range events {
@@ -90,6 +90,7 @@ func TestRoles(t *testing.T) {
 		kind   pb.GrantKind
 	}
 	policy := &Policy{HasStage: true, SendLevel: 10, Levels: map[string]int64{chair: 100, deputy: 50}, Moderators: map[string]bool{chair: true, deputy: true}}
+	policy.GetLevelAt = func(userID string, _ [][]byte) int64 { return policy.Levels[userID] }
 	for name, test := range map[string]struct {
 		userID   string
 		handUs   int64

@@ -15,12 +15,18 @@ type Policy struct {
 	Levels map[string]int64
 	// Moderators has those who are not banned, and whose servers are not revoked.
 	Moderators map[string]bool
+	// GetLevelAt returns the power level of a user at the control parents of a grant.
+	GetLevelAt func(userID string, parentIDs [][]byte) int64
 }
+
+// hasAuthority reports whether the sender of g can still give a right by it.
+func (p *Policy) hasAuthority(g *Grant) bool { return p.Moderators[g.Body.Sender] }
 
 // DeriveStage returns the role and the hand of a membership of userID, whose entry has the hand_raised_at_us handUs.
 //
-// The floor counts only while its giver is a moderator. Revocations and silences outlast their sender's level, so that a demotion
-// gives nobody a right. Of a floor and a silence, the later one applies.
+// The floor and the lifting of a silence count only while their sender is a moderator. Other revocations and silences outlast their
+// sender's level, so that a demotion gives nobody a right. A floor hides an earlier silence if its giver could lift that. A silenced
+// user has no hand in the queue.
 func (t *Table) DeriveStage(policy *Policy, userID string, handUs int64, now elapsed.Time) (stage roster.Stage) {
 	if handUs != 0 {
 		if lowering := t.findWinner(pb.GrantKind_GRANT_KIND_HAND, userID); lowering == nil || lowering.StampUs < handUs {
@@ -30,17 +36,17 @@ func (t *Table) DeriveStage(policy *Policy, userID string, handUs int64, now ela
 	if !policy.HasStage {
 		return stage
 	}
-	floor, next, silence := t.FindGranted(pb.GrantKind_GRANT_KIND_FLOOR, userID, now), t.FindGranted(pb.GrantKind_GRANT_KIND_NEXT, userID, now), t.FindGranted(pb.GrantKind_GRANT_KIND_SILENCE, userID, now)
-	if silence != nil && policy.Moderators[userID] && policy.Levels[userID] >= policy.Levels[silence.Body.Sender] {
-		silence = nil
+	floor, next, silence := t.FindGranted(pb.GrantKind_GRANT_KIND_FLOOR, userID, now), t.FindGranted(pb.GrantKind_GRANT_KIND_NEXT, userID, now), t.FindSilence(policy, userID, now)
+	if silence != nil {
+		stage.HandRaisedAtUs = 0
 	}
 	switch {
-	case floor != nil && policy.Moderators[floor.Body.Sender] && floor.follows(silence):
+	case floor != nil && policy.hasAuthority(floor) && (silence == nil || floor.follows(silence) && policy.mayOverrideSilence(floor)):
 		stage.Role = pb.StageRole_STAGE_ROLE_FLOOR
 	case silence != nil:
 		stage.Role = pb.StageRole_STAGE_ROLE_SILENCED
 	case policy.Levels[userID] >= policy.SendLevel:
-	case next != nil && policy.Moderators[next.Body.Sender] && stage.HandRaisedAtUs != 0 && handUs < next.StampUs:
+	case next != nil && policy.hasAuthority(next) && stage.HandRaisedAtUs != 0 && handUs < next.StampUs:
 		stage.Role = pb.StageRole_STAGE_ROLE_NEXT
 	default:
 		stage.Role = pb.StageRole_STAGE_ROLE_AUDIENCE

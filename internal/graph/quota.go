@@ -150,7 +150,7 @@ func (u *Usage) CheckLocalEvent(checked *event.Event, owner string) error {
 func (q Quota) selectLimits(body *pb.Event, owner string) (serverLimit, userLimit int) {
 	member, removal := body.GetMember(), body.GetCallRemoval()
 	isLeaveOrBan := member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
-	isSetting := body.GetPowerLevels() != nil || body.GetJoinRules() != nil
+	isSetting := body.GetPowerLevels() != nil || body.GetJoinRules() != nil || body.GetRoomSetting() != nil
 	isModeration := isLeaveOrBan || isSetting || (removal != nil && removal.UserId != body.Sender)
 	switch {
 	case body.GetKeyRetirement() != nil: // The thief of the key may have used up the rest.

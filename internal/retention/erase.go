@@ -38,7 +38,10 @@ func (s *sweep) eraseUser(ctx context.Context, erasure *pb.Erasure) error {
 		return err
 	}
 	// Another erasure would take a membership record of which this scan sees only a part.
-	single := &sweep{store: s.store, engine: s.engine, erasures: map[string]map[UserHash]*pb.Erasure{erasure.Origin: {user: erasure}}, unfinished: s.unfinished}
+	single := &sweep{
+		store: s.store, engine: s.engine, elapsedNow: s.elapsedNow,
+		erasures: map[string]map[UserHash]*pb.Erasure{erasure.Origin: {user: erasure}}, unfinished: s.unfinished, restrictionEnds: s.restrictionEnds,
+	}
 	defer func() { s.deletedCount += single.deletedCount }()
 	return scanRooms(s.store, index.FindNextRoom, nil, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
 		// Any server can have signed a grant for the user.

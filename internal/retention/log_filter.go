@@ -16,12 +16,13 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// The field numbers of LogRecord.events, SignedEvent.body, Event.room_id and Event.sequence.
-const eventsNumber, bodyNumber, roomIDNumber, sequenceNumber = 1, 1, 1, 5
+// The field numbers of LogRecord.events, SignedEvent.body, Event.room_id, Event.sequence and Event.call_grant.
+const eventsNumber, bodyNumber, roomIDNumber, sequenceNumber, grantNumber = 1, 1, 1, 5, 45
 
 // logFilter removes from a record what the store no longer has.
 type logFilter struct {
-	store *store.Store
+	store      *store.Store
+	serverName string
 	// deletions has those of the server's own streams, by room ID.
 	deletions map[string][]*stream.Deletion
 }
@@ -36,13 +37,13 @@ func (f logFilter) findDeletion(roomID string, named event.Stream) *stream.Delet
 	return nil
 }
 
-// mayBeDeleted reads only the room ID and the sequence number of an encoded Event. It is true if body is malformed.
+// mayBeDeleted reads only the room ID and the sequence number of an encoded Event. It is true for a grant, and if body is malformed.
 func (f logFilter) mayBeDeleted(body []byte) bool {
 	var roomID []byte
 	var sequence uint64
 	for len(body) > 0 {
 		number, wireType, tagSize := protowire.ConsumeTag(body)
-		if tagSize < 0 {
+		if tagSize < 0 || number == grantNumber {
 			return true
 		}
 		var size int
@@ -87,7 +88,12 @@ func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
 	record.Events = slices.DeleteFunc(record.Events, func(signed *pb.SignedEvent) bool {
 		decoded, decodeError := event.Decode(signed)
 		err = errors.Join(err, decodeError)
-		return decodeError == nil && f.findDeletion(decoded.RoomID, decoded.Stream).Contains(decoded.Body.Sequence)
+		if decodeError != nil || decoded.Stream.Origin == f.serverName || decoded.Body.GetCallGrant() == nil {
+			return decodeError == nil && f.findDeletion(decoded.RoomID, decoded.Stream).Contains(decoded.Body.Sequence)
+		}
+		isStored, readError := f.store.HasEvent(store.HashRoomID(decoded.RoomID), decoded)
+		err = errors.Join(err, readError)
+		return !isStored
 	})
 	record.Deletions = slices.DeleteFunc(record.Deletions, func(encoded *pb.StreamDeletion) bool {
 		// Drop a deletion that the prologue already contains. One that a peer has restored since the prologue was

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -49,5 +51,33 @@ func TestLogFilterRemovesExactlyTheDeletedEvents(t *testing.T) {
 				t.Errorf("%s: the record is %v, expected %v; error: %v", name, actual, expected, err)
 			}
 		}
+	}
+}
+
+func TestLogFilterRemovesAnotherServersGrantThatTheStoreLacks(t *testing.T) {
+	opened, err := store.Open(store.Options{Directory: "data", FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.Close()
+	hash, batch := bytes.Repeat([]byte{1}, 32), opened.NewBatch()
+	var logged []*pb.SignedEvent
+	for sequence := range uint64(2) {
+		logged = append(logged, &pb.SignedEvent{Signature: make([]byte, 64), Body: wire.Encode(&pb.Event{
+			RoomId: erasedRoomID, Origin: "b", Incarnation: make([]byte, len(event.Incarnation{})), Sequence: 2 + sequence, PreviousEvent: hash, ControlParents: [][]byte{hash},
+			Sender: "@chair:b", CreatedAtMs: 1, Content: &pb.Event_CallGrant{CallGrant: &pb.CallGrant{UserId: "@anna:a", StampUs: 1, DurationMs: 1}},
+		})})
+	}
+	kept, err := event.Decode(logged[1])
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch.PutEvent(store.HashRoomID(erasedRoomID), kept)
+	if err := opened.Apply(batch); err != nil {
+		t.Fatal(err)
+	}
+	payload, err := logFilter{store: opened, serverName: "a"}.filterRecord(wire.Encode(&pb.LogRecord{Events: logged}))
+	if actual := (&pb.LogRecord{}); err != nil || proto.Unmarshal(payload, actual) != nil || !proto.Equal(actual, &pb.LogRecord{Events: logged[1:]}) {
+		t.Errorf("the record is %v, expected only the stored grant; error: %v", actual, err)
 	}
 }

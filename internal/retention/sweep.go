@@ -7,11 +7,13 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/grant"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -70,6 +72,8 @@ type sweep struct {
 	store  *store.Store
 	engine Engine
 	now    time.Time
+	// elapsedNow decides which restrictions have ended.
+	elapsedNow elapsed.Time
 	// expiredBeforeMs is zero unless this pass applies the retention period.
 	expiredBeforeMs int64
 	// arrivedBefore is expiredBeforeMs for the times of arrival.
@@ -82,6 +86,8 @@ type sweep struct {
 	deletedCount int
 	// unfinished has the erasures that cover a membership record which this sweep could not delete.
 	unfinished map[*pb.Erasure]bool
+	// restrictionEnds has the erasures that cover a restriction which has not ended, with the earliest such end.
+	restrictionEnds map[*pb.Erasure]elapsed.Time
 }
 
 // scanRooms visits each room of findNextRoom whose hash is greater than after, until visit returns false.
@@ -211,8 +217,15 @@ func (s *sweep) sweepPart(ctx context.Context, room store.RoomHash, origin strin
 	template, recordsByID := Batch{Origin: origin}, map[event.MembershipID]*MembershipRecord{}
 	hasRecentEvent := map[event.Stream]bool{}
 	err = scan(func(scanned *event.Event) bool {
-		isErased, isExpired := s.findErasure(scanned) != nil, s.isExpired(scanned, hasRecentEvent[scanned.Stream])
+		erasure := s.findErasure(scanned)
+		isErased, isExpired := erasure != nil, s.isExpired(scanned, hasRecentEvent[scanned.Stream])
 		hasRecentEvent[scanned.Stream] = hasRecentEvent[scanned.Stream] || !isExpired
+		if endsAt := grant.GetRestrictionEnd(scanned); s.elapsedNow < endsAt {
+			if isErased {
+				s.restrictionEnds[erasure] = min(cmp.Or(s.restrictionEnds[erasure], endsAt), endsAt)
+			}
+			return true
+		}
 		if (isErased || isExpired) && recordsByID[scanned.MembershipID] == nil {
 			template.RoomID = scanned.RoomID
 			recordsByID[scanned.MembershipID] = &MembershipRecord{ID: scanned.MembershipID, UserID: event.GetSubject(scanned.Body), IsErased: isErased, IsGrant: scanned.Body.GetCallGrant() != nil}

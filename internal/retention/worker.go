@@ -46,8 +46,8 @@ type Engine interface {
 	ListPendingErasures() ([]*pb.Erasure, error)
 	// GetErasureSignal returns a channel that is readable after an erasure has begun.
 	GetErasureSignal() <-chan struct{}
-	// FinishErasures confirms those of erasures that have not changed since.
-	FinishErasures(erasures []*pb.Erasure) error
+	// FinishErasures confirms those of erasures that have not changed since. One with a time in repeatAt is pending again from then.
+	FinishErasures(erasures []*pb.Erasure, repeatAt map[*pb.Erasure]elapsed.Time) error
 	// TakeOldestArrivalMs returns the earliest confirmed date of the call events that were stored since the last call, or nil.
 	TakeOldestArrivalMs() (*int64, error)
 	// SetTimeReference has reference confirm the server's later call events.
@@ -88,8 +88,9 @@ type Worker struct {
 
 // purgedErasures are those of one cycle, with the check of that cycle's purge.
 type purgedErasures struct {
-	erasures   []*pb.Erasure
-	checkPurge store.PurgeCheck
+	erasures        []*pb.Erasure
+	restrictionEnds map[*pb.Erasure]elapsed.Time
+	checkPurge      store.PurgeCheck
 }
 
 // Run returns nil when ctx ends. It logs and retries a cycle that fails, because every step can be repeated.
@@ -177,7 +178,7 @@ func (w *Worker) runCycle(ctx context.Context) error {
 		w.warnAt = w.Clock.Now().Add(nodeWarningInterval)
 	}
 	if finished := slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return s.unfinished[erasure] }); len(finished) > 0 {
-		w.purged = append(w.purged, purgedErasures{finished, checkPurge})
+		w.purged = append(w.purged, purgedErasures{finished, s.restrictionEnds, checkPurge})
 	}
 	return nil
 }
@@ -205,7 +206,7 @@ func (w *Worker) finishErasures(ctx context.Context) error {
 			return err
 		}
 		w.purged, w.warnAt = w.purged[1:], w.Clock.Now().Add(nodeWarningInterval)
-		if err := w.Engine.FinishErasures(oldest.erasures); err != nil {
+		if err := w.Engine.FinishErasures(oldest.erasures, oldest.restrictionEnds); err != nil {
 			return err
 		}
 	}
@@ -214,8 +215,8 @@ func (w *Worker) finishErasures(ctx context.Context) error {
 
 func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error) {
 	s := &sweep{
-		store: w.Store, engine: w.Engine, now: now,
-		erasures: map[string]map[UserHash]*pb.Erasure{}, unfinished: map[*pb.Erasure]bool{},
+		store: w.Store, engine: w.Engine, now: now, elapsedNow: w.ElapsedClock.PeekTimeAt(w.Clock.Now()),
+		erasures: map[string]map[UserHash]*pb.Erasure{}, unfinished: map[*pb.Erasure]bool{}, restrictionEnds: map[*pb.Erasure]elapsed.Time{},
 	}
 	if w.Clock.Now() >= w.retryAt || slices.ContainsFunc(pending, func(erasure *pb.Erasure) bool { return !w.unfinished[erasure] }) {
 		for _, erasure := range pending {
@@ -289,7 +290,7 @@ func (w *Worker) compactLog(ctx context.Context) error {
 	if token == nil || err != nil {
 		return err
 	}
-	filter := logFilter{store: w.Store, deletions: map[string][]*stream.Deletion{}}
+	filter := logFilter{store: w.Store, serverName: w.ServerName, deletions: map[string][]*stream.Deletion{}}
 	var encoded []*pb.StreamDeletion
 	err = w.Store.ScanDeletions(func(roomID string, deletion *stream.Deletion) {
 		if deletion.Stream.Origin == w.ServerName {

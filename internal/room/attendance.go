@@ -13,7 +13,8 @@ import (
 // Attendance reads whom the resolved state of a graph admits to the call without a join.
 //
 // An attendee is a user of a room of version 4 who has no member event, or only invites. A leave, kick or ban makes a user follow
-// version 3 for good, so no later invite or unban revives an entry.
+// version 3 for good, so no later invite or unban revives an entry. The exception is an unbanned guest, who can have no member's join:
+// see FollowsGuestBan.
 //
 // Invariant: whether an attendee is admitted depends only on the resolved state, never on the control parents of its entry.
 // Earlier, concurrent and backdated entries can name the same parents.
@@ -32,11 +33,30 @@ func (a Attendance) IsAttendee(userID string) bool {
 	}
 	key := g.findKey(userID)
 	index := g.keys.At(key).current
+	if a.IsUnbannedGuest(userID) {
+		index = noNode
+	}
 	for g.nodes.At(index).getMembership() == membershipInvite {
 		g.countStep()
 		index = g.nodes.At(index).auth[authTarget]
 	}
 	return index == noNode && (key == noKey || g.findRetained(key) == noNode)
+}
+
+// IsUnbannedGuest reports whether userID is a guest whose last member event lifts a ban.
+func (a Attendance) IsUnbannedGuest(userID string) bool {
+	if !event.IsGuestUserID(userID) {
+		return false
+	}
+	current := *a.Graph.nodes.At(a.Graph.findCurrent(userID))
+	return a.Graph.isUnban(&current)
+}
+
+// FollowsGuestBan is false if userID is an unbanned guest, and its entry or admission with the control parents parentIDs does not follow
+// the ban. So an unban revives neither. A missing parent may follow it.
+func (a Attendance) FollowsGuestBan(userID string, parentIDs [][]byte) bool {
+	g := a.Graph
+	return !a.IsUnbannedGuest(userID) || !g.HasAllEvents(parentIDs) || g.PrecedesEntry(g.GetRemovalEvent(userID).ID, parentIDs)
 }
 
 // IsEligible reports whether userID is an attendee whom an invite, the public join rule or the winning lock admits, provided

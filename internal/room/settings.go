@@ -40,6 +40,15 @@ func (s Settings) GetUserLevel(userID string) int64 {
 	return s.Graph.readCurrentLevels(&action{sender: userID}).getUserLevel(userID)
 }
 
+// GetUserLevelAt returns the greatest power level that userID has at one of the events parentIDs. It needs room version 3 or later.
+func (s Settings) GetUserLevelAt(userID string, parentIDs [][]byte) (level int64) {
+	g := s.Graph
+	for _, parent := range g.findNodes(parentIDs) {
+		level = max(level, g.readUserLevel(g.findLevelEvent(g.nodes.At(parent).state, userID), userID))
+	}
+	return level
+}
+
 // ListValues returns GetRoomResponse.settings.
 func (s Settings) ListValues() map[string]string {
 	if s.Graph.GetVersion() < event.RoomVersion4 {

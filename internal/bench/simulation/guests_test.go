@@ -331,8 +331,8 @@ func TestBannedGuestWhoRedeemsAgainWaits(t *testing.T) {
 		f.requireNoError(err)
 		f.admit(clerk, again.knock())
 		f.waitUntil(2*time.Second, f.verifyCall(a, c, again.enter()))
-		if count := f.countControlEvents(); count != eventCount {
-			f.Errorf("the room has %d control events, expected %d as before the bans", count, eventCount)
+		if count := f.countControlEvents(); count != eventCount+3 {
+			f.Errorf("the room has %d control events, expected the %d from before, two bans and one unban", count, eventCount)
 		}
 
 		// A kicked account could enter a public room as a member.

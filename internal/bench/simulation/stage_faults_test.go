@@ -53,7 +53,10 @@ func TestOnlyAHigherLevelEndsAModeratorsSilence(t *testing.T) {
 		for _, moderator := range []*client.Services{deputy, peer} {
 			_, namedError := moderator.Stage.GiveFloor(f.Context(), &pb.GiveFloorRequest{RoomId: f.roomID, UserId: deputyID})
 			_, nextError := moderator.Stage.GiveFloor(f.Context(), &pb.GiveFloorRequest{RoomId: f.roomID})
-			for index, err := range []error{namedError, nextError, f.setSilenced(moderator, deputyID, false)} {
+			if code := getRefusal(nextError).GetCode(); code != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
+				f.Errorf("the request for the next speaker returned %v, expected NOT_FOUND for a queue with only a silenced user", nextError)
+			}
+			for index, err := range []error{namedError, f.setSilenced(moderator, deputyID, false)} {
 				if code := getRefusal(err).GetCode(); code != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
 					f.Errorf("request %d returned %v, expected FORBIDDEN", index, err)
 				}

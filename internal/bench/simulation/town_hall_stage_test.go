@@ -147,6 +147,7 @@ func verifyFinalStage(h *townHall) {
 	h.waitUntil(hallSettleTimeout, h.verifyAllJoined)
 	for _, resident := range h.residents {
 		h.requireNoError(resident.getDevice().RaiseHand(h.ctx))
+		h.requireNoError(h.setSilenced(h.moderators[0].services, resident.userID, false)) // The queue omits a silenced user.
 	}
 	var queue []*pb.RosterEntry
 	h.waitUntil(10*time.Second, func() (err error) {

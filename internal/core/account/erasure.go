@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/retention"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -46,6 +47,8 @@ type Erasures struct {
 	// pending has a copy of each erasure that is not done. The copy is replaced whenever the erasure must be
 	// repeated, so that FinishErasure can detect that by comparing pointers.
 	pending map[erasureKey]*pb.Erasure
+	// repeating has the erasures that may have a RepeatAtElapsedUs.
+	repeating map[erasureKey]struct{}
 	// latestBeforeMs is the greatest BeforeMs among the erasures of each origin. No erasure covers a later event,
 	// so ObserveEvent need not hash its sender.
 	latestBeforeMs map[string]int64
@@ -70,7 +73,7 @@ type Erasures struct {
 func NewErasures(options ErasureOptions, stored []*pb.Erasure) *Erasures {
 	t := &Erasures{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64)}
 	t.countsByOrigin, t.deferredCounts, t.refusedOrigins, t.deferred = make(map[string]int), make(map[string]int), make(map[string]bool), make(map[erasureKey]int64)
-	t.Started = make(chan struct{}, 1)
+	t.repeating, t.Started = make(map[erasureKey]struct{}), make(chan struct{}, 1)
 	for _, erasure := range stored {
 		t.addErasure(erasure)
 	}
@@ -151,14 +154,32 @@ func (t *Erasures) askServers(erasure *pb.Erasure) bool {
 // returned as a new pointer.
 func (t *Erasures) ListPending() []*pb.Erasure { return slices.Collect(maps.Values(t.pending)) }
 
-// FinishErasure confirms an erasure of ListPending, unless it has changed since.
-func (t *Erasures) FinishErasure(finished *pb.Erasure) {
+// FinishErasure confirms an erasure of ListPending, unless it has changed since. repeatAt is zero, or when RepeatDue makes it pending again.
+func (t *Erasures) FinishErasure(finished *pb.Erasure, repeatAt elapsed.Time) {
 	if key := getErasureKey(finished); t.pending[key] == finished {
 		delete(t.pending, key)
-		t.byKey[key].IsDone = true
+		t.byKey[key].IsDone, t.byKey[key].RepeatAtElapsedUs, t.repeating[key] = true, int64(repeatAt), struct{}{}
 		t.options.Pipeline.GetWrites().PutErasure(t.byKey[key])
 		t.confirmErasure(t.byKey[key])
 	}
+}
+
+// RepeatDue makes each erasure pending that has kept a restriction which has ended by now.
+func (t *Erasures) RepeatDue(now elapsed.Time) {
+	for key := range t.repeating {
+		erasure := t.byKey[key]
+		if repeatAt := elapsed.Time(erasure.RepeatAtElapsedUs); repeatAt == 0 {
+			delete(t.repeating, key)
+		} else if repeatAt <= now {
+			t.repeatErasure(erasure)
+		}
+	}
+}
+
+func (t *Erasures) repeatErasure(erasure *pb.Erasure) {
+	erasure.IsDone, erasure.RepeatAtElapsedUs = false, 0
+	t.pending[getErasureKey(erasure)] = proto.CloneOf(erasure)
+	t.options.Pipeline.GetWrites().PutErasure(erasure)
 }
 
 // addErasure adds or replaces an erasure in memory, and keeps a link open to each server that has not confirmed
@@ -177,6 +198,8 @@ func (t *Erasures) addErasure(added *pb.Erasure) {
 	t.byKey[key], t.latestBeforeMs[key.origin] = added, max(t.latestBeforeMs[key.origin], added.BeforeMs)
 	if !added.IsDone {
 		t.pending[key] = proto.CloneOf(added)
+	} else if added.RepeatAtElapsedUs != 0 {
+		t.repeating[key] = struct{}{}
 	}
 }
 
@@ -212,9 +235,7 @@ func (t *Erasures) ObserveEvent(stored *event.Event) {
 		t.oldestArrivalMs = new(datedAtMs)
 	}
 	if erasure := t.findErasure(stored.Body); retention.IsCovered(stored, erasure) {
-		erasure.IsDone = false
-		t.pending[getErasureKey(erasure)] = proto.CloneOf(erasure)
-		t.options.Pipeline.GetWrites().PutErasure(erasure)
+		t.repeatErasure(erasure)
 	}
 }
 

@@ -109,7 +109,7 @@ func (r *Reader) readEvents(entries []store.IndexEntry, response *pb.WatchEvents
 			response.HasDeletedEvents = true
 		case stored != nil:
 			watched := &pb.WatchedEvent{RoomId: stored.RoomID, EventId: stored.ID[:], Event: stored.Body, IsOverridden: entry.IsOverridden}
-			if stored.Stream.Class == event.ClassCall {
+			if stored.Stream.Class == event.ClassCall && stored.Body.GetCallGrant() == nil {
 				watched.MembershipId = stored.MembershipID[:]
 			}
 			response.Events, size = append(response.Events, watched), size+len(stored.Signed.Body)

@@ -132,6 +132,8 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 			return err
 		}
 		return r.addRequest(body)
+	case *pb.ReplicationMessage_Grants:
+		return r.handleGrants(body.Grants)
 	case *pb.ReplicationMessage_Knocks:
 		return r.handleKnocks(message.RoomId, body.Knocks)
 	case *pb.ReplicationMessage_ProofPage:

@@ -233,7 +233,7 @@ func (m *Machine) observeBootstrapSummary(sender *Origin, watermarks map[string]
 	}
 }
 
-// checkBootstrap answers the waiters once the control graph has reached the watermarks of a participant. An empty
+// checkBootstrap answers the waiters once the room has the control events and the grants of a participant. An empty
 // room has none, and any of its former servers may have entered it again, so all of those must have replied.
 func (m *Machine) checkBootstrap(r *Room) BootstrapProgress {
 	state := r.bootstrap
@@ -243,8 +243,9 @@ func (m *Machine) checkBootstrap(r *Room) BootstrapProgress {
 	var hasReachedAny, hasReachedParticipant, hasUnreached bool
 	for _, remote := range r.ListRemoteOrigins() {
 		if server := state.servers[remote.Peer]; server != nil && server.target != nil {
-			isReached := r.hasControlEvents(server.target)
-			if !isReached && !remote.hasControlBacklog() {
+			lacksGrants := remote.hasGrantBacklog()
+			isReached := !lacksGrants && r.hasControlEvents(server.target)
+			if !isReached && !lacksGrants && !remote.hasControlBacklog() {
 				// The server's link has failed, or it has stopped serving the events. It is asked again like any other.
 				server.isAsked, server.hasReplied, server.target = false, false, nil
 				continue

@@ -95,7 +95,7 @@ func (m *Machine) FinishEvent(a Arrival, isLocal bool) (changed *stream.Position
 	return changed
 }
 
-// RecordOutOfOrder notes a stored control event without advancing its stream. It returns nil, or the position to store.
+// RecordOutOfOrder notes a stored control event or grant without advancing its stream. It returns nil, or the position to store.
 func (m *Machine) RecordOutOfOrder(writer *Origin, stored *event.Event) *stream.Position {
 	if !writer.Streams.HasCapacityFor(stored.Stream) {
 		return nil

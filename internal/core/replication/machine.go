@@ -176,8 +176,8 @@ func (m *Machine) Tick() {
 	hashBudget := maxHashCostPerTick
 	for r := range m.timedRooms {
 		isHashing, isBootstrapping, isAwaitingParents := m.advanceDigests(r, &hashBudget), m.advanceBootstrap(r), m.advanceParentFetch(r)
-		isFetching, isForwarding := m.advanceFetch(r), m.advanceForwardedRenewals(r)
-		if !isHashing && !isBootstrapping && !isAwaitingParents && !isFetching && !isForwarding {
+		isFetching, isFetchingGrants, isForwarding := m.advanceFetch(r), m.advanceGrantFetch(r), m.advanceForwardedRenewals(r)
+		if !isHashing && !isBootstrapping && !isAwaitingParents && !isFetching && !isFetchingGrants && !isForwarding {
 			delete(m.timedRooms, r)
 		}
 	}

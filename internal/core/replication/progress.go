@@ -23,7 +23,7 @@ func (r *Room) computeProgress(isAwaited func(*Peer) bool, evaluate func(*Origin
 	return progress
 }
 
-// GetControlProgress is incomplete while a participant has yet to state its watermarks, or has stated control events that
+// GetControlProgress is incomplete while a participant has yet to state its watermarks, or has stated control events or grants that
 // are being fetched. Only a server with a moderator, which could exclude anyone, can make it Missing.
 func (r *Room) GetControlProgress(isAwaited func(*Peer) bool) roomsync.Progress {
 	return r.computeProgress(isAwaited, func(remote *Origin) roomsync.Progress {
@@ -31,7 +31,7 @@ func (r *Room) GetControlProgress(isAwaited func(*Peer) bool) roomsync.Progress 
 		case !r.Own.IsParticipant:
 		case !remote.hasSummary && remote.IsParticipant:
 			return roomsync.Unanswered
-		case !remote.hasSummary || !remote.hasControlBacklog():
+		case !remote.hasSummary || !remote.hasControlBacklog() && !remote.hasGrantBacklog():
 		case r.history.HasModerator(remote.Peer.Name):
 			return roomsync.Missing
 		default:
@@ -63,7 +63,7 @@ func (o *Origin) awaitsRenewal() bool {
 func (r *Room) GetEventProgress(isAwaited func(*Peer) bool) roomsync.Progress {
 	return r.computeProgress(isAwaited, func(remote *Origin) roomsync.Progress {
 		switch {
-		case remote.lacksStatedEvents():
+		case remote.lacksStatedEvents() || remote.hasGrantBacklog():
 			return roomsync.Fetching
 		case remote.hasStated && remote.awaitsRenewal(), !remote.hasSummary && (remote.IsParticipant || remote.isAwaitingWatermarks):
 			return roomsync.Unanswered
@@ -87,16 +87,16 @@ func (r *Room) GetEntryProgress(isAwaited func(*Peer) bool) roomsync.Progress {
 	})
 }
 
-// GetOutageProgress is incomplete while a participant's own events from before endedAt are being fetched. It is Missing
+// GetOutageProgress is incomplete while a participant's own events from before endedAt, or its grants, are being fetched. It is Missing
 // if they, or those that a third server has named, may have the leave of a shown entry, which expires after limits.EntryTTL.
 func (r *Room) GetOutageProgress(endedAt clock.Time) roomsync.Progress {
 	hasBacklogOf := r.newBacklogFilter()
 	return r.computeProgress(nil, func(remote *Origin) roomsync.Progress {
-		switch {
-		case !r.Own.IsParticipant || !remote.IsParticipant || remote.Entries.GetLatestRenewalTime() >= endedAt:
-		case remote.Entries.CountShown() > 0 && (remote.lacksStatedEvents() || hasBacklogOf(remote)):
+		switch isRenewed := remote.Entries.GetLatestRenewalTime() >= endedAt; {
+		case !r.Own.IsParticipant || !remote.IsParticipant:
+		case !isRenewed && remote.Entries.CountShown() > 0 && (remote.lacksStatedEvents() || hasBacklogOf(remote)):
 			return roomsync.Missing
-		case remote.lacksStatedEvents():
+		case !isRenewed && remote.lacksStatedEvents(), remote.hasGrantBacklog():
 			return roomsync.Fetching
 		}
 		return roomsync.Complete

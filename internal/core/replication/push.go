@@ -101,6 +101,9 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			if watermarks == nil {
 				watermarks = r.encodeWatermarks()
 			}
+			if isAnswer || remote.needsAnswer {
+				m.offerGrants(remote)
+			}
 			m.sendSummary(remote, &pb.RoomSummary{Marks: watermarks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID}, renewals)
 		}
 		remote.needsSummary, remote.needsAnswer = false, false
@@ -247,8 +250,8 @@ func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermar
 	case missingCount <= uint64(2*r.Own.Entries.CountEntries()+CheckpointThreshold) && !slices.ContainsFunc(cursors, r.hasDeletionAfter):
 		batch.Events, batch.Checkpoint = m.readEvents(recipient, cursors, MaxAnswerSize), nil
 	default:
-		if r.ListOwnGrants != nil {
-			batch.Events = r.ListOwnGrants()
+		if r.Grants != nil {
+			batch.Events = r.Grants.ListOwnGrants()
 		}
 		for entry := range r.Own.Entries.ListEntries() {
 			batch.Events = append(batch.Events, r.history.ReadLiveEntry(entry.ID))

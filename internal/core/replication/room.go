@@ -8,17 +8,16 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/stream"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const maxScannedOriginCount = 8
 
 // Room is the replication of one loaded room. Its exported fields, and those of Origin, are read-only outside this package.
 type Room struct {
-	// ListOwnGrants is nil, or returns the grants that a checkpoint has besides the live entries.
-	ListOwnGrants func() []*pb.SignedEvent
-	ID            string
-	Roster        *roster.Roster
+	// Grants is set by the owner. Without it, the room exchanges no grants.
+	Grants Grants
+	ID     string
+	Roster *roster.Roster
 	// Origins has each server that wrote to the room or asked about it. Own is the first.
 	Origins []*Origin
 	Own     *Origin
@@ -38,6 +37,7 @@ type Room struct {
 	roundRequestedAt clock.Time
 	isRoundQueued    bool
 	fetch            historyFetch
+	grantFetch       grantFetch
 	// compareAt and parentFetchAt are timers of summary.go, and zero when unset.
 	compareAt, parentFetchAt clock.Time
 	// changedPositions has the streams that the comparison at compareAt must name.
@@ -134,6 +134,10 @@ type exchange struct {
 	hasOmittedOffers, hasOmittedControlOffers, hasAskedForOmittedOffers bool
 	// refetchAt is zero unless a history request to the peer is unanswered.
 	refetchAt clock.Time
+	// offeredGrants has the ID prefixes of the peer's current grants that this server lacked at their offer. requestedGrants is nil, or
+	// the part of them in an unanswered request.
+	offeredGrants   map[uint64]struct{}
+	requestedGrants []uint64
 }
 
 // AddRoom registers a room with its stored positions. The owner then sets its participants and applies its live

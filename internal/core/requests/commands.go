@@ -206,8 +206,8 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 		relations = []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
 	}
 	return s.commitModeration(ctx, roomID, userID, typedID, relations, func(r *Room, targetID string) (*pb.Event, error) {
-		if ban := r.buildGuestBan(targetID, action); ban != nil {
-			return ban, nil
+		if revocation := r.buildBanRevocation(targetID); revocation != nil && action == ActionUnban && r.GetState().GetMembership(targetID) != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+			return revocation, nil
 		}
 		if err := r.refuseGuestTarget(targetID, "invite"); err != nil && action == ActionInvite {
 			return nil, err

@@ -6,22 +6,17 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// buildGuestBan returns the grant that bans or unbans a guest, or nil if a member event must do that. A grant outlasts any earlier
-// admission, and uses no control quota.
-func (r *Room) buildGuestBan(targetID string, action MemberAction) *pb.Event {
-	content := &pb.CallGrant{UserId: targetID}
-	switch kinds := []pb.GrantKind{pb.GrantKind_GRANT_KIND_GUEST_BAN}; {
-	case action == ActionBan && r.Admissions.IsGuest(targetID) && r.Stage.CheckCapacity() == nil:
-		content.GrantedKinds = kinds
-	case action == ActionUnban && r.Admissions.FindBan(targetID) != nil:
-		content.RevokedKinds = kinds
-	default:
+// A guest is banned by a member event. Release 0.4 used a grant, which a store or a peer can still have.
+
+// buildBanRevocation returns the grant that lifts such a ban of targetID, or nil if it has none.
+func (r *Room) buildBanRevocation(targetID string) *pb.Event {
+	if r.Admissions.FindBan(targetID) == nil {
 		return nil
 	}
-	return &pb.Event{Content: &pb.Event_CallGrant{CallGrant: content}}
+	return &pb.Event{Content: &pb.Event_CallGrant{CallGrant: &pb.CallGrant{UserId: targetID, RevokedKinds: []pb.GrantKind{pb.GrantKind_GRANT_KIND_GUEST_BAN}}}}
 }
 
-// commitModeratorEvent is CommitRequest, and also takes a result of buildGuestBan.
+// commitModeratorEvent is CommitRequest, and also takes a result of buildBanRevocation. An unban lifts both kinds of ban.
 func (r *Room) commitModeratorEvent(body *pb.Event) (*event.Event, error) {
 	if content := body.GetCallGrant(); content != nil {
 		if !r.isModerator(body.Sender) {
@@ -29,7 +24,13 @@ func (r *Room) commitModeratorEvent(body *pb.Event) (*event.Event, error) {
 		}
 		return r.Stage.CommitGrant(body.Sender, content)
 	}
-	return r.CommitRequest(body)
+	committed, err := r.CommitRequest(body)
+	if err == nil && body.Intent == pb.Intent_INTENT_UNBAN {
+		if revocation := r.buildBanRevocation(body.GetMember().GetUserId()); revocation != nil {
+			_, err = r.Stage.CommitGrant(body.Sender, revocation.GetCallGrant())
+		}
+	}
+	return committed, err
 }
 
 // refuseGuestTarget fails if a request would give a guest a right that outlasts its admission.

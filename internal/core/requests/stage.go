@@ -123,7 +123,7 @@ func (c *stageChange) selectUsers(r *Room) (result *pb.ModerationResult, err err
 		if first == nil {
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no hand is raised in room %s", r.ID)
 		}
-		return &pb.ModerationResult{UserIds: []string{first.UserID}, IsKnownUser: true}, cmp.Or(c.checkLevel(r, first.UserID), r.Stage.CheckCapacity())
+		return &pb.ModerationResult{UserIds: []string{first.UserID}, IsKnownUser: true}, c.checkCapacity(r)
 	case c.typedID == "":
 		return &pb.ModerationResult{IsKnownUser: true}, nil
 	}
@@ -138,7 +138,12 @@ func (c *stageChange) selectUsers(r *Room) (result *pb.ModerationResult, err err
 			return nil, err
 		}
 	}
-	return result, r.Stage.CheckCapacity()
+	return result, c.checkCapacity(r)
+}
+
+func (c *stageChange) checkCapacity(r *Room) error {
+	changesSilence := slices.Contains(c.granted, kindSilence) || slices.Contains(c.revoked, kindSilence)
+	return r.Stage.CheckCapacity(c.moderatorID, c.moderatorID == r.getOwnership().GetOwner(), changesSilence)
 }
 
 // checkLevel fails if the change would begin or end a silence of userID, unless the moderator has a higher level.

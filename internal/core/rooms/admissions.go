@@ -52,7 +52,7 @@ func (a *Admissions) isMember(userID string) bool {
 	return a.room.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !a.IsGuest(userID)
 }
 
-// FindBan returns the ban of a guest by a grant, or nil.
+// FindBan returns the ban of a guest by a grant, which only release 0.4 writes, or nil.
 func (a *Admissions) FindBan(userID string) *pb.Denial {
 	if !a.IsGuest(userID) {
 		return nil
@@ -69,7 +69,8 @@ func (a *Admissions) isEntryInRoom(entry *roster.Entry) bool {
 }
 
 func (a *Admissions) isEntryEligible(entry *roster.Entry) bool {
-	return a.room.Attendees.getAttendance().IsEligibleWith(entry.UserID, entry.Content.Admission, func() bool { return a.verifySignature(entry) })
+	attendance := a.room.Attendees.getAttendance()
+	return attendance.IsEligibleWith(entry.UserID, entry.Content.Admission, func() bool { return a.verifySignature(entry) }) && attendance.FollowsGuestBan(entry.UserID, entry.ControlParents)
 }
 
 func (a *Admissions) verifySignature(entry *roster.Entry) bool {
@@ -147,7 +148,26 @@ func (a *Admissions) findUsable(userID string) *pb.Admission {
 func (a *Admissions) precedesLiftedBan(userID string, decision *pb.DecisionRecord) bool {
 	stage := &a.room.Stage
 	age, isFound := stage.loadGrants().FindAge(pb.GrantKind_GRANT_KIND_GUEST_BAN, userID, stage.getTime())
-	return isFound && decision.DecidedAtMs < a.room.table.Clock.WallTime().Add(-age).UnixMilli()
+	return isFound && decision.DecidedAtMs < a.room.table.Clock.WallTime().Add(-age).UnixMilli() ||
+		!a.room.Attendees.getAttendance().FollowsGuestBan(userID, decision.ControlParents)
+}
+
+// unbannedGuestProtocolVersion is the first protocol version whose servers show the entries of an unbanned guest.
+const unbannedGuestProtocolVersion = 2
+
+// checkUnbannedGuest refuses an unbanned guest while a server in the room would hide its entries.
+func (a *Admissions) checkUnbannedGuest(userID string) error {
+	r := a.room
+	if !r.Attendees.getAttendance().IsUnbannedGuest(userID) {
+		return nil
+	}
+	for _, remote := range r.ListRemoteOrigins() {
+		if version := remote.Peer.ProtocolVersion; remote.IsParticipant && version != nil && *version < unbannedGuestProtocolVersion && !r.IsRevoked(remote.Peer.Name) {
+			return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN,
+				"guest %s was unbanned, but server %s in room %s runs release 0.4, which never shows such a guest: redeem the link again, or have that server upgraded", userID, remote.Peer.Name, r.ID)
+		}
+	}
+	return nil
 }
 
 // AttachToEntry completes the body of a local user's event, if that is an entry.
@@ -192,9 +212,9 @@ func (a *Admissions) authorizeGuest(userID string) error {
 	case a.FindBan(userID) != nil:
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "guest %s is banned from room %s", userID, r.ID).WithDenial(a.FindBan(userID))
 	case a.mayEnter(userID):
-		return nil
+		return a.checkUnbannedGuest(userID)
 	}
-	return cmp.Or(a.CheckLink(a.FindLink(userID)), newMustKnockError(userID, r.ID))
+	return cmp.Or(a.checkUnbannedGuest(userID), a.CheckLink(a.FindLink(userID)), newMustKnockError(userID, r.ID))
 }
 
 // findDenial returns why the attendee userID may not enter, if that is a guest.

@@ -123,7 +123,7 @@ func (r *Room) signAndApplyEvent(body *pb.Event) (*event.Event, error) {
 }
 
 // ApplyEvent stores a verified event and updates the room. It is the only way in for events, from
-// every source. It ignores an event that would leave a gap in its stream or exceed its origin's
+// every source. It ignores an event that would leave a gap in its stream, unless it is a grant or awaited, or exceed its origin's
 // quota, unless it is awaited, and reports whether the event was new.
 func (r *Room) ApplyEvent(applied *event.Event, source graph.Source) bool {
 	writer := r.EnsureOrigin(applied.Stream.Origin)
@@ -136,6 +136,9 @@ func (r *Room) ApplyEvent(applied *event.Event, source graph.Source) bool {
 		return false
 	}
 	if writer.HasGapBefore(applied) {
+		if applied.Body.GetCallGrant() != nil && writer != r.Own {
+			return r.applyGrantAfterGap(writer, applied, source)
+		}
 		return r.applyAwaited(writer, applied, source)
 	}
 	if writer != r.Own && !r.isWithinQuota(writer, applied) {
@@ -202,15 +205,14 @@ func (r *Room) isWithinQuota(writer *replication.Origin, candidate *event.Event)
 }
 
 // storeEvent logs an event. Mirrors get what no origin could send again: this server's own events,
-// and the control events that those depend on.
+// and the control events that those depend on. Stage.observeAuthorizedGrant adds other servers' current grants.
 func (r *Room) storeEvent(stored *event.Event, source graph.Source) {
 	r.table.GetWrites().PutEvent(r.Hash, stored)
 	if stored.Body.GetCreate() != nil {
 		r.table.GetWrites().SetRoomActive(r.ID, true)
 	}
 	if source != graph.FromMirror && (stored.Stream.Origin == r.table.ServerName || stored.Stream.Class == event.ClassControl) {
-		record := r.table.GetLogRecord(len(stored.Signed.Body))
-		record.Events = append(record.Events, stored.Signed)
+		r.table.logEvent(stored)
 	}
 	if stored.Stream.Class == event.ClassCall && !stored.Body.IsDateConfirmed {
 		r.table.GetWrites().PutArrival(stored.ID, r.table.GetElapsedTime())
@@ -222,6 +224,11 @@ func (r *Room) storeEvent(stored *event.Event, source graph.Source) {
 	r.table.Pipeline.RecordEvent()
 	r.table.Metrics.StoredEvents.Inc()
 	r.MarkDirty()
+}
+
+func (t *Table) logEvent(logged *event.Event) {
+	record := t.GetLogRecord(len(logged.Signed.Body))
+	record.Events = append(record.Events, logged.Signed)
 }
 
 func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, source graph.Source, isHistory bool) {

@@ -90,7 +90,7 @@ type derivedTables struct {
 
 // observeCallEvent follows the storing of a call event. A join answers its user's rings.
 func (d *derivedTables) observeCallEvent(r *Room, stored *event.Event, source graph.Source) {
-	if stored.Body.GetCallGrant() == nil { // Whether a grant is authorised changes with the room's state.
+	if stored.Body.GetCallGrant() == nil { // A grant is indexed once it is authorised.
 		d.EventIndex.AddCallEvent(r.Hash, stored)
 	}
 	if entry := stored.Body.GetCallEntry(); entry != nil && entry.Revision == 0 && source == graph.FromLocal {

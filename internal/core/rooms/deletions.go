@@ -253,7 +253,7 @@ func (t *Table) DeleteRecords(batch retention.Batch) (kept []*retention.Membersh
 		position.AddDeletion(added, position.CreateAnchor())
 		t.storeDeletion(batch.RoomID, position, added)
 	}
-	if view.isOwn {
+	if view.isOwn || slices.ContainsFunc(batch.Records, func(membership *retention.MembershipRecord) bool { return membership.IsGrant }) {
 		t.GetWrites().SetLogNeedsCompaction(true)
 	}
 	return blocked

@@ -44,7 +44,7 @@ func (r *Room) ApplyGraphUpdate() {
 		r.Control.StartRebuild()
 	}
 	update := r.Control.TakeUpdate()
-	r.Stage.observeChanges(update.Changes, update.IsRebuilt)
+	r.Stage.observeUpdate(update.Changes, update.IsRebuilt, len(update.AttachedIDs) > 0)
 	for _, write := range update.Writes {
 		write(r.table.GetWrites())
 	}

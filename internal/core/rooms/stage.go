@@ -29,6 +29,8 @@ type Stage struct {
 	policy *stagePolicy
 	// isStale is set while roster.Entry.Stage may be out of date.
 	isStale bool
+	// awaitsParents is set if a role may depend on a control parent of a grant that the graph lacks.
+	awaitsParents bool
 	// nextExpiryAt is zero if no grant will expire.
 	nextExpiryAt elapsed.Time
 	// wallDates has the grants that loadGrants has read, and gapEnd is what estimateGap has last applied to them.
@@ -63,25 +65,46 @@ func (s *Stage) getPolicy() *stagePolicy {
 		levels[userID] = settings.GetUserLevel(userID)
 		moderators[userID] = state.GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_BAN && !r.IsRevoked(event.GetServerName(userID))
 	}
-	s.policy = &stagePolicy{grant.Policy{HasStage: sendLevel != roomgraph.LevelOff, SendLevel: sendLevel, Levels: levels, Moderators: moderators}, joinLevel, r.table.Directory.Get()}
+	s.policy = &stagePolicy{grant.Policy{HasStage: sendLevel != roomgraph.LevelOff, SendLevel: sendLevel, Levels: levels, Moderators: moderators, GetLevelAt: s.getLevelAt}, joinLevel, r.table.Directory.Get()}
 	return s.policy
 }
 
 // Exists reports whether the room has a send_level.
 func (s *Stage) Exists() bool { return s.getPolicy().HasStage }
 
-// observeChanges follows each update of the resolved state.
-func (s *Stage) observeChanges(changes []roomgraph.Change, isRebuilt bool) {
-	isAffected := isRebuilt
-	for _, change := range changes {
-		isAffected = isAffected || change.Type != roomgraph.TypeCallRemoval && (change.Type != roomgraph.TypeMember || s.room.GetState().WasModerator(change.UserID))
+// getLevelAt is grant.Policy.GetLevelAt. Until the graph has parentIDs, it returns the present level.
+func (s *Stage) getLevelAt(userID string, parentIDs [][]byte) int64 {
+	settings := s.room.GetSettings()
+	if len(parentIDs) == 0 || !settings.Graph.HasAllEvents(parentIDs) {
+		s.awaitsParents = true
+		return settings.GetUserLevel(userID)
 	}
-	if !isAffected {
+	return settings.GetUserLevelAt(userID, parentIDs)
+}
+
+// observeUpdate follows each update of the graph. An event that is revoked on arrival changes no state, but can authorise a grant,
+// or be its parent.
+func (s *Stage) observeUpdate(changes []roomgraph.Change, isRebuilt, hasAttached bool) {
+	state, isAffected := s.room.GetState(), isRebuilt || hasAttached && s.awaitsParents
+	for _, change := range changes {
+		isAffected = isAffected || change.Type != roomgraph.TypeCallRemoval && (change.Type != roomgraph.TypeMember || state.WasModerator(change.UserID))
+	}
+	if isAffected {
+		s.policy, s.awaitsParents = nil, false
+	}
+	if !isAffected && !hasAttached || s.grants == nil && !s.Exists() {
 		return
 	}
-	if s.policy = nil; s.grants != nil || s.Exists() {
-		s.loadGrants().AuthorizeSenders(s.room.GetState().WasModerator)
+	authorized := s.loadGrants().AuthorizeSenders(state.WasModerator)
+	for _, current := range authorized {
+		s.observeAuthorizedGrant(current.Event)
+	}
+	if isAffected || len(authorized) > 0 {
 		s.isStale = true
+		s.room.MarkDirty()
+	}
+	if slices.ContainsFunc(authorized, func(current *grant.Grant) bool { return changesGuestBan(current.CallGrant) }) {
+		s.applyGuestBans()
 	}
 }
 
@@ -113,9 +136,9 @@ func (s *Stage) CheckJoin(userID string, enforcesStage bool, request roomsync.Re
 	return cmp.Or(s.room.CheckIdle(), s.room.RequireOperation(roomsync.RefuseJoin, request), error(refusal))
 }
 
-// IsSilenced reports whether userID has the role SILENCED, in the call or on joining it.
+// IsSilenced reports whether a silence of userID is in force, even if a floor hides it.
 func (s *Stage) IsSilenced(userID string) bool {
-	return s.loadGrants().DeriveStage(&s.getPolicy().Policy, userID, 0, s.getTime()).Role == pb.StageRole_STAGE_ROLE_SILENCED
+	return s.Exists() && s.loadGrants().FindSilence(&s.getPolicy().Policy, userID, s.getTime()) != nil
 }
 
 // previewJoin returns what the stage would do with a join of userID.
@@ -149,10 +172,11 @@ func (s *Stage) estimateGap() {
 	}
 }
 
-func (s *Stage) addGrant(added *event.Event) {
-	isAuthorized := s.room.GetState().WasModerator(added.Body.Sender)
+func (s *Stage) addGrant(added *event.Event) (isAuthorized bool) {
+	isAuthorized = s.room.GetState().WasModerator(added.Body.Sender)
 	s.grants.Add(added, elapsed.Time(added.Signed.RemovalElapsedUs), isAuthorized)
 	s.isStale = s.isStale || isAuthorized
+	return isAuthorized
 }
 
 // applyGrant dates a new event with a CallGrant, and must precede its storage.
@@ -167,13 +191,23 @@ func (s *Stage) applyGrant(applied *event.Event) {
 	t.RequestCheckpoints()
 	s.loadGrants()
 	t.GetWrites().PutCurrentGrant(s.room.Hash, store.GetEventKey(applied), t.Clock.WallTime().Add(datedAt.Sub(now)))
-	s.addGrant(applied)
+	if s.addGrant(applied) {
+		s.observeAuthorizedGrant(applied)
+	}
 	s.deleteRemovedGrants()
-	if content := applied.Body.GetCallGrant(); slices.Contains(slices.Concat(content.GrantedKinds, content.RevokedKinds), pb.GrantKind_GRANT_KIND_GUEST_BAN) {
-		s.room.applyExclusions()
-		for _, o := range s.room.Origins {
-			t.admitEligible(o)
-		}
+	if changesGuestBan(applied.Body.GetCallGrant()) {
+		s.applyGuestBans()
+	}
+}
+
+func changesGuestBan(content *pb.CallGrant) bool {
+	return slices.Contains(slices.Concat(content.GrantedKinds, content.RevokedKinds), pb.GrantKind_GRANT_KIND_GUEST_BAN)
+}
+
+func (s *Stage) applyGuestBans() {
+	s.room.applyExclusions()
+	for _, o := range s.room.Origins {
+		s.room.table.admitEligible(o)
 	}
 }
 
@@ -194,19 +228,6 @@ func (r *Room) removeGrant(id event.ID) {
 		r.Stage.isStale = true
 		r.MarkDirty()
 	}
-}
-
-// listOwnGrants returns the grants that a checkpoint includes.
-func (s *Stage) listOwnGrants() (grants []*pb.SignedEvent) {
-	if s.room.GetState().GetVersion() < event.RoomVersion4 {
-		return nil
-	}
-	for current := range s.loadGrants().List() {
-		if current.Stream.Origin == s.room.table.ServerName {
-			grants = append(grants, current.Signed)
-		}
-	}
-	return grants
 }
 
 // updateEntry follows each new content of an entry.
@@ -288,11 +309,11 @@ func (s *Stage) IsInUse() bool {
 	return s.Exists() || s.RequireVersion() == nil && !s.loadGrants().IsEmpty()
 }
 
-// CheckCapacity fails if a request for one user could bring this server's grants near limits.MaxGrantCount. The rest is for
-// peers that have not seen a grant superseded or expired, and for revocations for all users, of which each kind has one.
-func (s *Stage) CheckCapacity() error {
-	if count := s.loadGrants().Count(s.room.table.ServerName); count >= limits.MaxGrantCount/2 {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has %d current grants of this server: lower all hands, or end the call", s.room.ID, count)
+// CheckCapacity fails unless this server may sign a grant of moderatorID for one user.
+func (s *Stage) CheckCapacity(moderatorID string, isOwner, changesSilence bool) error {
+	if grants := s.loadGrants(); !grants.HasCapacity(moderatorID, isOwner, changesSilence) {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has %d current grants of this server, and %s has no share left: take all floors and lower all hands, or wait for silences to age out after a day",
+			s.room.ID, grants.Count(s.room.table.ServerName), moderatorID)
 	}
 	return nil
 }

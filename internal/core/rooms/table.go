@@ -145,8 +145,8 @@ func (r *Room) runTimers() bool {
 		r.Control.SearchProofs()
 		r.ApplyGraphUpdate()
 	}
-	isSyncing := r.advanceSync()
-	return r.Backlog.advanceEntryMarker() || r.Stage.runTimer() || isSyncing || isBehind
+	isSyncing, hasEntryMarker, hasGrantTimer := r.advanceSync(), r.Backlog.advanceEntryMarker(), r.Stage.runTimer()
+	return isBehind || isSyncing || hasEntryMarker || hasGrantTimer
 }
 
 // AddRoom registers a room that was loaded or is new.
@@ -162,7 +162,7 @@ func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) 
 	r.Room = t.Replication.AddRoom(roomID, r.Hash[:], roster.New(r.GetExclusion), roomHistory{r}, stored.Positions)
 	r.Roster.IsSuspect = r.isSuspect
 	r.Call = t.Calls.AddRoom(roomID, r.Roster, r.Own.Entries, roomState{r})
-	r.Stage.room, r.Call.ChangeHand, r.ListOwnGrants = r, r.Stage.changeHand, r.Stage.listOwnGrants
+	r.Stage.room, r.Call.ChangeHand, r.Grants = r, r.Stage.changeHand, roomGrants{r}
 	t.Loaded[roomID] = r
 	control.Open()
 	r.resetParticipants()

@@ -256,7 +256,7 @@ const (
 	GrantKind_GRANT_KIND_SILENCE GrantKind = 3
 	// Only revoked: that lowers the hands that were raised before.
 	GrantKind_GRANT_KIND_HAND GrantKind = 4
-	// Keeps a guest out of the call.
+	// Keeps a guest out of the call. Only release 0.4 grants it; later ones ban a guest by a member event.
 	GrantKind_GRANT_KIND_GUEST_BAN GrantKind = 5
 )
 

@@ -107,6 +107,7 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_Notices
 	//	*ReplicationMessage_Knocks
 	//	*ReplicationMessage_SummaryReminder
+	//	*ReplicationMessage_Grants
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
 	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
 	RefusedUserId string `protobuf:"bytes,13,opt,name=refused_user_id,json=refusedUserId,proto3" json:"refused_user_id,omitempty"`
@@ -392,6 +393,15 @@ func (x *ReplicationMessage) GetSummaryReminder() bool {
 	return false
 }
 
+func (x *ReplicationMessage) GetGrants() *GrantMessage {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_Grants); ok {
+			return x.Grants
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetRefusedUserId() string {
 	if x != nil {
 		return x.RefusedUserId
@@ -521,6 +531,11 @@ type ReplicationMessage_SummaryReminder struct {
 	SummaryReminder bool `protobuf:"varint,61,opt,name=summary_reminder,json=summaryReminder,proto3,oneof"`
 }
 
+type ReplicationMessage_Grants struct {
+	// From protocol version 2 on.
+	Grants *GrantMessage `protobuf:"bytes,110,opt,name=grants,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Events) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Summary) isReplicationMessage_Body() {}
@@ -572,6 +587,8 @@ func (*ReplicationMessage_Notices) isReplicationMessage_Body() {}
 func (*ReplicationMessage_Knocks) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_SummaryReminder) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_Grants) isReplicationMessage_Body() {}
 
 // Introduction says that the sender has just let a server without a copy bootstrap the room. The receiver may answer that server
 // as if it had sent a summary with these fields and `needs_answer`. Release 0.3 ignores it.
@@ -628,6 +645,78 @@ func (x *Introduction) GetMarks() []*StreamMark {
 	return nil
 }
 
+// GrantMessage is an offer, a request or an answer in the exchange of a room's current grants, of any origin. A prefix is the first
+// 8 bytes of an event ID, big-endian.
+type GrantMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All current grants before a summary with `needs_answer` or `is_answer`, and the new ones with a periodic comparison.
+	OfferedPrefixes   []uint64 `protobuf:"fixed64,1,rep,packed,name=offered_prefixes,json=offeredPrefixes,proto3" json:"offered_prefixes,omitempty"`
+	RequestedPrefixes []uint64 `protobuf:"fixed64,2,rep,packed,name=requested_prefixes,json=requestedPrefixes,proto3" json:"requested_prefixes,omitempty"`
+	// `events` has those of the requested grants that are still current.
+	IsAnswer      bool           `protobuf:"varint,3,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
+	Events        []*SignedEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantMessage) Reset() {
+	*x = GrantMessage{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantMessage) ProtoMessage() {}
+
+func (x *GrantMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantMessage.ProtoReflect.Descriptor instead.
+func (*GrantMessage) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GrantMessage) GetOfferedPrefixes() []uint64 {
+	if x != nil {
+		return x.OfferedPrefixes
+	}
+	return nil
+}
+
+func (x *GrantMessage) GetRequestedPrefixes() []uint64 {
+	if x != nil {
+		return x.RequestedPrefixes
+	}
+	return nil
+}
+
+func (x *GrantMessage) GetIsAnswer() bool {
+	if x != nil {
+		return x.IsAnswer
+	}
+	return false
+}
+
+func (x *GrantMessage) GetEvents() []*SignedEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type EventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*SignedEvent         `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -646,7 +735,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +747,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +760,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EventBatch) GetEvents() []*SignedEvent {
@@ -730,7 +819,7 @@ type StreamDeletion struct {
 
 func (x *StreamDeletion) Reset() {
 	*x = StreamDeletion{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +831,7 @@ func (x *StreamDeletion) String() string {
 func (*StreamDeletion) ProtoMessage() {}
 
 func (x *StreamDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +844,7 @@ func (x *StreamDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDeletion.ProtoReflect.Descriptor instead.
 func (*StreamDeletion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamDeletion) GetAnchor() *StreamMark {
@@ -812,13 +901,15 @@ type Erasure struct {
 	IsDone             bool     `protobuf:"varint,4,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
 	ConfirmedServers   []string `protobuf:"bytes,5,rep,name=confirmed_servers,json=confirmedServers,proto3" json:"confirmed_servers,omitempty"`
 	UnconfirmedServers []string `protobuf:"bytes,6,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With `is_done`: zero, or when the erasure runs again, because a silence or a guest's ban that it has kept then ends.
+	RepeatAtElapsedUs int64 `protobuf:"varint,110,opt,name=repeat_at_elapsed_us,json=repeatAtElapsedUs,proto3" json:"repeat_at_elapsed_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +921,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +934,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Erasure) GetUserHash() []byte {
@@ -888,6 +979,13 @@ func (x *Erasure) GetUnconfirmedServers() []string {
 	return nil
 }
 
+func (x *Erasure) GetRepeatAtElapsedUs() int64 {
+	if x != nil {
+		return x.RepeatAtElapsedUs
+	}
+	return 0
+}
+
 // StreamMark is a position in one stream of a room.
 type StreamMark struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -908,7 +1006,7 @@ type StreamMark struct {
 
 func (x *StreamMark) Reset() {
 	*x = StreamMark{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1018,7 @@ func (x *StreamMark) String() string {
 func (*StreamMark) ProtoMessage() {}
 
 func (x *StreamMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1031,7 @@ func (x *StreamMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMark.ProtoReflect.Descriptor instead.
 func (*StreamMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamMark) GetOrigin() string {
@@ -1012,7 +1110,7 @@ type RoomSummary struct {
 
 func (x *RoomSummary) Reset() {
 	*x = RoomSummary{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1122,7 @@ func (x *RoomSummary) String() string {
 func (*RoomSummary) ProtoMessage() {}
 
 func (x *RoomSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1135,7 @@ func (x *RoomSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomSummary.ProtoReflect.Descriptor instead.
 func (*RoomSummary) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoomSummary) GetMarks() []*StreamMark {
@@ -1140,7 +1238,7 @@ type SummaryChanges struct {
 
 func (x *SummaryChanges) Reset() {
 	*x = SummaryChanges{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1250,7 @@ func (x *SummaryChanges) String() string {
 func (*SummaryChanges) ProtoMessage() {}
 
 func (x *SummaryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1263,7 @@ func (x *SummaryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryChanges.ProtoReflect.Descriptor instead.
 func (*SummaryChanges) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SummaryChanges) GetMarks() []*StreamMark {
@@ -1220,7 +1318,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1330,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1343,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Renewal) GetAsOfUs() int64 {
@@ -1314,7 +1412,7 @@ type Absences struct {
 
 func (x *Absences) Reset() {
 	*x = Absences{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1424,7 @@ func (x *Absences) String() string {
 func (*Absences) ProtoMessage() {}
 
 func (x *Absences) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1437,7 @@ func (x *Absences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absences.ProtoReflect.Descriptor instead.
 func (*Absences) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Absences) GetOverduePrefixes() []uint64 {
@@ -1379,7 +1477,7 @@ type SignedRenewal struct {
 
 func (x *SignedRenewal) Reset() {
 	*x = SignedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1489,7 @@ func (x *SignedRenewal) String() string {
 func (*SignedRenewal) ProtoMessage() {}
 
 func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1502,7 @@ func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRenewal.ProtoReflect.Descriptor instead.
 func (*SignedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignedRenewal) GetOrigin() string {
@@ -1459,7 +1557,7 @@ type ForwardedRenewal struct {
 
 func (x *ForwardedRenewal) Reset() {
 	*x = ForwardedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1569,7 @@ func (x *ForwardedRenewal) String() string {
 func (*ForwardedRenewal) ProtoMessage() {}
 
 func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1582,7 @@ func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRenewal.ProtoReflect.Descriptor instead.
 func (*ForwardedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForwardedRenewal) GetSignedRenewal() *SignedRenewal {
@@ -1528,7 +1626,7 @@ type RoomOffer struct {
 
 func (x *RoomOffer) Reset() {
 	*x = RoomOffer{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1638,7 @@ func (x *RoomOffer) String() string {
 func (*RoomOffer) ProtoMessage() {}
 
 func (x *RoomOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1651,7 @@ func (x *RoomOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOffer.ProtoReflect.Descriptor instead.
 func (*RoomOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoomOffer) GetRoomHash() []byte {
@@ -1589,7 +1687,7 @@ type RoomListRequest struct {
 
 func (x *RoomListRequest) Reset() {
 	*x = RoomListRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1699,7 @@ func (x *RoomListRequest) String() string {
 func (*RoomListRequest) ProtoMessage() {}
 
 func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1712,7 @@ func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListRequest.ProtoReflect.Descriptor instead.
 func (*RoomListRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RoomListRequest) GetFirstRoomHash() []byte {
@@ -1637,7 +1735,7 @@ type RoomListPage struct {
 
 func (x *RoomListPage) Reset() {
 	*x = RoomListPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1747,7 @@ func (x *RoomListPage) String() string {
 func (*RoomListPage) ProtoMessage() {}
 
 func (x *RoomListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1760,7 @@ func (x *RoomListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListPage.ProtoReflect.Descriptor instead.
 func (*RoomListPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RoomListPage) GetFirstRoomHash() []byte {
@@ -1698,7 +1796,7 @@ type RoomDigest struct {
 
 func (x *RoomDigest) Reset() {
 	*x = RoomDigest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1808,7 @@ func (x *RoomDigest) String() string {
 func (*RoomDigest) ProtoMessage() {}
 
 func (x *RoomDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1821,7 @@ func (x *RoomDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomDigest.ProtoReflect.Descriptor instead.
 func (*RoomDigest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoomDigest) GetRoomId() string {
@@ -1752,7 +1850,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1862,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1875,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryRequest) GetCursors() []*StreamMark {
@@ -1805,7 +1903,7 @@ type ParentRequest struct {
 
 func (x *ParentRequest) Reset() {
 	*x = ParentRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1915,7 @@ func (x *ParentRequest) String() string {
 func (*ParentRequest) ProtoMessage() {}
 
 func (x *ParentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1928,7 @@ func (x *ParentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentRequest.ProtoReflect.Descriptor instead.
 func (*ParentRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ParentRequest) GetEventIds() [][]byte {
@@ -1855,7 +1953,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1965,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1978,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProofRequest) GetEventIds() [][]byte {
@@ -1930,7 +2028,7 @@ type ProofPage struct {
 
 func (x *ProofPage) Reset() {
 	*x = ProofPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2040,7 @@ func (x *ProofPage) String() string {
 func (*ProofPage) ProtoMessage() {}
 
 func (x *ProofPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2053,7 @@ func (x *ProofPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofPage.ProtoReflect.Descriptor instead.
 func (*ProofPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProofPage) GetLinks() []*ProofLink {
@@ -2009,7 +2107,7 @@ type ProofLink struct {
 
 func (x *ProofLink) Reset() {
 	*x = ProofLink{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2119,7 @@ func (x *ProofLink) String() string {
 func (*ProofLink) ProtoMessage() {}
 
 func (x *ProofLink) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2132,7 @@ func (x *ProofLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofLink.ProtoReflect.Descriptor instead.
 func (*ProofLink) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProofLink) GetEvent() *SignedEvent {
@@ -2069,7 +2167,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2179,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2192,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -2143,7 +2241,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2253,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2266,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -2274,7 +2372,7 @@ type WriteValue struct {
 
 func (x *WriteValue) Reset() {
 	*x = WriteValue{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2384,7 @@ func (x *WriteValue) String() string {
 func (*WriteValue) ProtoMessage() {}
 
 func (x *WriteValue) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2397,7 @@ func (x *WriteValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteValue.ProtoReflect.Descriptor instead.
 func (*WriteValue) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteValue) GetDigest() []byte {
@@ -2336,7 +2434,7 @@ type FetchMarker struct {
 
 func (x *FetchMarker) Reset() {
 	*x = FetchMarker{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2446,7 @@ func (x *FetchMarker) String() string {
 func (*FetchMarker) ProtoMessage() {}
 
 func (x *FetchMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2459,7 @@ func (x *FetchMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchMarker.ProtoReflect.Descriptor instead.
 func (*FetchMarker) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FetchMarker) GetRoomId() string {
@@ -2418,7 +2516,7 @@ type ReadableRange struct {
 
 func (x *ReadableRange) Reset() {
 	*x = ReadableRange{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2528,7 @@ func (x *ReadableRange) String() string {
 func (*ReadableRange) ProtoMessage() {}
 
 func (x *ReadableRange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2541,7 @@ func (x *ReadableRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadableRange.ProtoReflect.Descriptor instead.
 func (*ReadableRange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadableRange) GetRoomId() string {
@@ -2478,7 +2576,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2588,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2601,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -2556,7 +2654,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2666,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2679,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -2681,7 +2779,7 @@ type FirstJoin struct {
 
 func (x *FirstJoin) Reset() {
 	*x = FirstJoin{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2791,7 @@ func (x *FirstJoin) String() string {
 func (*FirstJoin) ProtoMessage() {}
 
 func (x *FirstJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2804,7 @@ func (x *FirstJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstJoin.ProtoReflect.Descriptor instead.
 func (*FirstJoin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FirstJoin) GetPrecedingEventIds() [][]byte {
@@ -2736,7 +2834,7 @@ type OperatorRemoval struct {
 
 func (x *OperatorRemoval) Reset() {
 	*x = OperatorRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2846,7 @@ func (x *OperatorRemoval) String() string {
 func (*OperatorRemoval) ProtoMessage() {}
 
 func (x *OperatorRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2859,7 @@ func (x *OperatorRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorRemoval.ProtoReflect.Descriptor instead.
 func (*OperatorRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OperatorRemoval) GetTargetPrefix() uint64 {
@@ -2800,7 +2898,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2910,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2923,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -2892,7 +2990,7 @@ type JoinTimes struct {
 
 func (x *JoinTimes) Reset() {
 	*x = JoinTimes{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3002,7 @@ func (x *JoinTimes) String() string {
 func (*JoinTimes) ProtoMessage() {}
 
 func (x *JoinTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3015,7 @@ func (x *JoinTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinTimes.ProtoReflect.Descriptor instead.
 func (*JoinTimes) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *JoinTimes) GetEarliestRequestElapsedUs() int64 {
@@ -2967,7 +3065,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3077,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3090,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -3048,7 +3146,7 @@ type PendingRemoval struct {
 
 func (x *PendingRemoval) Reset() {
 	*x = PendingRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3158,7 @@ func (x *PendingRemoval) String() string {
 func (*PendingRemoval) ProtoMessage() {}
 
 func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3171,7 @@ func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRemoval.ProtoReflect.Descriptor instead.
 func (*PendingRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PendingRemoval) GetRoomId() string {
@@ -3144,7 +3242,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3254,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3267,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -3247,7 +3345,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3357,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3370,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -3297,7 +3395,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10ReplicationFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\x12/\n" +
 	"\x11elapsed_offset_us\x18\x02 \x01(\x12H\x00R\x0felapsedOffsetUs\x88\x01\x01B\x14\n" +
-	"\x12_elapsed_offset_us\"\xd9\f\n" +
+	"\x12_elapsed_offset_us\"\x8e\r\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -3327,12 +3425,18 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x126\n" +
 	"\anotices\x18< \x01(\v2\x1a.rollcall.v1.NoticeMessageH\x00R\anotices\x123\n" +
 	"\x06knocks\x182 \x01(\v2\x19.rollcall.v1.KnockMessageH\x00R\x06knocks\x12+\n" +
-	"\x10summary_reminder\x18= \x01(\bH\x00R\x0fsummaryReminder\x12&\n" +
+	"\x10summary_reminder\x18= \x01(\bH\x00R\x0fsummaryReminder\x123\n" +
+	"\x06grants\x18n \x01(\v2\x19.rollcall.v1.GrantMessageH\x00R\x06grants\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
 	"\x04body\"g\n" +
 	"\fIntroduction\x12(\n" +
 	"\x10entering_user_id\x18\x01 \x01(\tR\x0eenteringUserId\x12-\n" +
-	"\x05marks\x18\x02 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\"\x8c\x02\n" +
+	"\x05marks\x18\x02 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\"\xb7\x01\n" +
+	"\fGrantMessage\x12)\n" +
+	"\x10offered_prefixes\x18\x01 \x03(\x06R\x0fofferedPrefixes\x12-\n" +
+	"\x12requested_prefixes\x18\x02 \x03(\x06R\x11requestedPrefixes\x12\x1b\n" +
+	"\tis_answer\x18\x03 \x01(\bR\bisAnswer\x120\n" +
+	"\x06events\x18\x04 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\"\x8c\x02\n" +
 	"\n" +
 	"EventBatch\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x127\n" +
@@ -3348,14 +3452,15 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x11tip_created_at_ms\x18\x03 \x01(\x03R\x0etipCreatedAtMs\x12\x16\n" +
 	"\x06bounds\x18\x04 \x03(\x04R\x06bounds\x12-\n" +
 	"\x12provisional_bounds\x18\x05 \x03(\x04R\x11provisionalBounds\x12\x17\n" +
-	"\aroom_id\x18\x06 \x01(\tR\x06roomId\"\xd2\x01\n" +
+	"\aroom_id\x18\x06 \x01(\tR\x06roomId\"\x83\x02\n" +
 	"\aErasure\x12\x1b\n" +
 	"\tuser_hash\x18\x01 \x01(\fR\buserHash\x12\x1b\n" +
 	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\x12\x16\n" +
 	"\x06origin\x18\x03 \x01(\tR\x06origin\x12\x17\n" +
 	"\ais_done\x18\x04 \x01(\bR\x06isDone\x12+\n" +
 	"\x11confirmed_servers\x18\x05 \x03(\tR\x10confirmedServers\x12/\n" +
-	"\x13unconfirmed_servers\x18\x06 \x03(\tR\x12unconfirmedServers\"\xd1\x01\n" +
+	"\x13unconfirmed_servers\x18\x06 \x03(\tR\x12unconfirmedServers\x12/\n" +
+	"\x14repeat_at_elapsed_us\x18n \x01(\x03R\x11repeatAtElapsedUs\"\xd1\x01\n" +
 	"\n" +
 	"StreamMark\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12 \n" +
@@ -3571,126 +3676,129 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
 	(*Introduction)(nil),       // 2: rollcall.v1.Introduction
-	(*EventBatch)(nil),         // 3: rollcall.v1.EventBatch
-	(*StreamDeletion)(nil),     // 4: rollcall.v1.StreamDeletion
-	(*Erasure)(nil),            // 5: rollcall.v1.Erasure
-	(*StreamMark)(nil),         // 6: rollcall.v1.StreamMark
-	(*RoomSummary)(nil),        // 7: rollcall.v1.RoomSummary
-	(*SummaryChanges)(nil),     // 8: rollcall.v1.SummaryChanges
-	(*Renewal)(nil),            // 9: rollcall.v1.Renewal
-	(*Absences)(nil),           // 10: rollcall.v1.Absences
-	(*SignedRenewal)(nil),      // 11: rollcall.v1.SignedRenewal
-	(*ForwardedRenewal)(nil),   // 12: rollcall.v1.ForwardedRenewal
-	(*RoomOffer)(nil),          // 13: rollcall.v1.RoomOffer
-	(*RoomListRequest)(nil),    // 14: rollcall.v1.RoomListRequest
-	(*RoomListPage)(nil),       // 15: rollcall.v1.RoomListPage
-	(*RoomDigest)(nil),         // 16: rollcall.v1.RoomDigest
-	(*HistoryRequest)(nil),     // 17: rollcall.v1.HistoryRequest
-	(*ParentRequest)(nil),      // 18: rollcall.v1.ParentRequest
-	(*ProofRequest)(nil),       // 19: rollcall.v1.ProofRequest
-	(*ProofPage)(nil),          // 20: rollcall.v1.ProofPage
-	(*ProofLink)(nil),          // 21: rollcall.v1.ProofLink
-	(*RosterReport)(nil),       // 22: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 23: rollcall.v1.LogRecord
-	(*WriteValue)(nil),         // 24: rollcall.v1.WriteValue
-	(*FetchMarker)(nil),        // 25: rollcall.v1.FetchMarker
-	(*ReadableRange)(nil),      // 26: rollcall.v1.ReadableRange
-	(*LocalTombstone)(nil),     // 27: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 28: rollcall.v1.Expiry
-	(*FirstJoin)(nil),          // 29: rollcall.v1.FirstJoin
-	(*OperatorRemoval)(nil),    // 30: rollcall.v1.OperatorRemoval
-	(*JoinRecord)(nil),         // 31: rollcall.v1.JoinRecord
-	(*JoinTimes)(nil),          // 32: rollcall.v1.JoinTimes
-	(*LastRemoval)(nil),        // 33: rollcall.v1.LastRemoval
-	(*PendingRemoval)(nil),     // 34: rollcall.v1.PendingRemoval
-	(*AccessRule)(nil),         // 35: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 36: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 37: rollcall.v1.Error
-	(*NoticeMessage)(nil),      // 38: rollcall.v1.NoticeMessage
-	(*KnockMessage)(nil),       // 39: rollcall.v1.KnockMessage
-	(*SignedEvent)(nil),        // 40: rollcall.v1.SignedEvent
-	(*GuestLinkRecord)(nil),    // 41: rollcall.v1.GuestLinkRecord
-	(*DecisionRecord)(nil),     // 42: rollcall.v1.DecisionRecord
-	(LeaveReason)(0),           // 43: rollcall.v1.LeaveReason
+	(*GrantMessage)(nil),       // 3: rollcall.v1.GrantMessage
+	(*EventBatch)(nil),         // 4: rollcall.v1.EventBatch
+	(*StreamDeletion)(nil),     // 5: rollcall.v1.StreamDeletion
+	(*Erasure)(nil),            // 6: rollcall.v1.Erasure
+	(*StreamMark)(nil),         // 7: rollcall.v1.StreamMark
+	(*RoomSummary)(nil),        // 8: rollcall.v1.RoomSummary
+	(*SummaryChanges)(nil),     // 9: rollcall.v1.SummaryChanges
+	(*Renewal)(nil),            // 10: rollcall.v1.Renewal
+	(*Absences)(nil),           // 11: rollcall.v1.Absences
+	(*SignedRenewal)(nil),      // 12: rollcall.v1.SignedRenewal
+	(*ForwardedRenewal)(nil),   // 13: rollcall.v1.ForwardedRenewal
+	(*RoomOffer)(nil),          // 14: rollcall.v1.RoomOffer
+	(*RoomListRequest)(nil),    // 15: rollcall.v1.RoomListRequest
+	(*RoomListPage)(nil),       // 16: rollcall.v1.RoomListPage
+	(*RoomDigest)(nil),         // 17: rollcall.v1.RoomDigest
+	(*HistoryRequest)(nil),     // 18: rollcall.v1.HistoryRequest
+	(*ParentRequest)(nil),      // 19: rollcall.v1.ParentRequest
+	(*ProofRequest)(nil),       // 20: rollcall.v1.ProofRequest
+	(*ProofPage)(nil),          // 21: rollcall.v1.ProofPage
+	(*ProofLink)(nil),          // 22: rollcall.v1.ProofLink
+	(*RosterReport)(nil),       // 23: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 24: rollcall.v1.LogRecord
+	(*WriteValue)(nil),         // 25: rollcall.v1.WriteValue
+	(*FetchMarker)(nil),        // 26: rollcall.v1.FetchMarker
+	(*ReadableRange)(nil),      // 27: rollcall.v1.ReadableRange
+	(*LocalTombstone)(nil),     // 28: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 29: rollcall.v1.Expiry
+	(*FirstJoin)(nil),          // 30: rollcall.v1.FirstJoin
+	(*OperatorRemoval)(nil),    // 31: rollcall.v1.OperatorRemoval
+	(*JoinRecord)(nil),         // 32: rollcall.v1.JoinRecord
+	(*JoinTimes)(nil),          // 33: rollcall.v1.JoinTimes
+	(*LastRemoval)(nil),        // 34: rollcall.v1.LastRemoval
+	(*PendingRemoval)(nil),     // 35: rollcall.v1.PendingRemoval
+	(*AccessRule)(nil),         // 36: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 37: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 38: rollcall.v1.Error
+	(*NoticeMessage)(nil),      // 39: rollcall.v1.NoticeMessage
+	(*KnockMessage)(nil),       // 40: rollcall.v1.KnockMessage
+	(*SignedEvent)(nil),        // 41: rollcall.v1.SignedEvent
+	(*GuestLinkRecord)(nil),    // 42: rollcall.v1.GuestLinkRecord
+	(*DecisionRecord)(nil),     // 43: rollcall.v1.DecisionRecord
+	(LeaveReason)(0),           // 44: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
-	3,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
-	7,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
-	9,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	37, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
-	13, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
-	17, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
-	3,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	22, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
-	18, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
-	9,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
-	19, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
-	20, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
-	9,  // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
-	10, // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
-	14, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
-	15, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
-	8,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
+	4,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
+	8,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
+	10, // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
+	38, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	14, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
+	18, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
+	4,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
+	23, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	19, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
+	10, // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
+	20, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
+	21, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
+	10, // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
+	11, // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
+	15, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
+	16, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
+	9,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	2,  // 18: rollcall.v1.ReplicationMessage.introduction:type_name -> rollcall.v1.Introduction
-	5,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
-	5,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	38, // 21: rollcall.v1.ReplicationMessage.notices:type_name -> rollcall.v1.NoticeMessage
-	39, // 22: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
-	6,  // 23: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
-	40, // 24: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	6,  // 25: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	4,  // 26: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
-	6,  // 27: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
-	6,  // 28: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
-	6,  // 29: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	12, // 30: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	10, // 31: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	25, // 32: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	6,  // 33: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
-	25, // 34: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	11, // 35: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	11, // 36: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	16, // 37: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
-	6,  // 38: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	21, // 39: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	40, // 40: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	40, // 41: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	35, // 42: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	27, // 43: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	28, // 44: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	31, // 45: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	4,  // 46: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	5,  // 47: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	25, // 48: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	24, // 49: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
-	26, // 50: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
-	41, // 51: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
-	42, // 52: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
-	6,  // 53: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	6,  // 54: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	43, // 55: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	29, // 56: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	31, // 57: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
-	30, // 58: rollcall.v1.Expiry.operator_removals:type_name -> rollcall.v1.OperatorRemoval
-	28, // 59: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	29, // 60: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	32, // 61: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
-	43, // 62: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	24, // 63: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	33, // 64: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	33, // 65: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
-	36, // 66: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	6,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
+	6,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
+	39, // 21: rollcall.v1.ReplicationMessage.notices:type_name -> rollcall.v1.NoticeMessage
+	40, // 22: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
+	3,  // 23: rollcall.v1.ReplicationMessage.grants:type_name -> rollcall.v1.GrantMessage
+	7,  // 24: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
+	41, // 25: rollcall.v1.GrantMessage.events:type_name -> rollcall.v1.SignedEvent
+	41, // 26: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	7,  // 27: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	5,  // 28: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
+	7,  // 29: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
+	7,  // 30: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	7,  // 31: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	13, // 32: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	11, // 33: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	26, // 34: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	7,  // 35: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
+	26, // 36: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	12, // 37: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	12, // 38: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	17, // 39: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	7,  // 40: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	22, // 41: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	41, // 42: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	41, // 43: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	36, // 44: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	28, // 45: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	29, // 46: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	32, // 47: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	5,  // 48: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	6,  // 49: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	26, // 50: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	25, // 51: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
+	27, // 52: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
+	42, // 53: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
+	43, // 54: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
+	7,  // 55: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	7,  // 56: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
+	44, // 57: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	30, // 58: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	32, // 59: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	31, // 60: rollcall.v1.Expiry.operator_removals:type_name -> rollcall.v1.OperatorRemoval
+	29, // 61: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	30, // 62: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	33, // 63: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
+	44, // 64: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	25, // 65: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	34, // 66: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	34, // 67: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
+	37, // 68: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3730,15 +3838,16 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_Notices)(nil),
 		(*ReplicationMessage_Knocks)(nil),
 		(*ReplicationMessage_SummaryReminder)(nil),
+		(*ReplicationMessage_Grants)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[35].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,71 @@
+package rooms
+
+import (
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/grant"
+	"github.com/rollcall/rollcall/internal/graph"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file gives a room's current grants the durability of its control events. They go to the mirrors and to every peer, and apply
+// whatever is missing of their streams.
+
+// applyGrantAfterGap stores a grant of another server without advancing its stream, and reports whether it was new. This server's own
+// events stay in order, because a replay of its log would otherwise stop at the grant's sequence number.
+func (r *Room) applyGrantAfterGap(writer *replication.Origin, applied *event.Event, source graph.Source) bool {
+	if !r.isWithinQuota(writer, applied) || !r.table.Replication.BeginGrantAfterGap(writer, applied) {
+		return false
+	}
+	r.Stage.applyGrant(applied)
+	r.storeEvent(applied, source)
+	r.storePosition(r.table.Replication.RecordOutOfOrder(writer, applied))
+	return true
+}
+
+// observeAuthorizedGrant is called once for a grant whose sender is or was a moderator: on its arrival, or with that promotion.
+func (s *Stage) observeAuthorizedGrant(authorized *event.Event) {
+	r, t := s.room, s.room.table
+	if grant.ChangesRestriction(authorized.Body.GetCallGrant()) {
+		t.EventIndex.AddCallEvent(r.Hash, authorized)
+	}
+	// storeEvent logs this server's own grants. Until the replay has ended, any other grant comes from the log.
+	current := s.grants.FindByPrefix(authorized.ID.GetPrefix())
+	if authorized.Stream.Origin != t.ServerName && t.Recovery.HasReplayed() && current != nil && !current.IsOld(s.getTime()) {
+		t.logEvent(authorized)
+		t.Replication.RelayGrant(r.Room, authorized.ID)
+	}
+}
+
+// roomGrants implements replication.Grants.
+type roomGrants struct{ *Room }
+
+// noGrants stands for the table of a room whose version has none.
+var noGrants = &grant.Table{}
+
+func (r roomGrants) getTable() *grant.Table {
+	if r.GetState().GetVersion() < event.RoomVersion4 {
+		return noGrants
+	}
+	return r.Stage.loadGrants()
+}
+
+func (r roomGrants) ListOwnGrants() (grants []*pb.SignedEvent) {
+	for current := range r.getTable().List() {
+		if current.Stream.Origin == r.table.ServerName {
+			grants = append(grants, current.Signed)
+		}
+	}
+	return grants
+}
+
+func (r roomGrants) ListGrantPrefixes() []uint64 { return r.getTable().ListPrefixes() }
+
+func (r roomGrants) FindGrantByPrefix(prefix uint64) *pb.SignedEvent {
+	if current := r.getTable().FindByPrefix(prefix); current != nil {
+		return current.Signed
+	}
+	return nil
+}
+
+func (r roomGrants) HasStage() bool { return r.Stage.Exists() }
