@@ -73,9 +73,9 @@ func summarizeQuarantine(payloads [][]byte) (*pb.GetQuarantineResponse, error) {
 	return summary, nil
 }
 
-// mayChangeAdmission reports whether the room could admit other users or devices with body than without it.
+// mayChangeAdmission reports whether the room could admit other users or devices, or let others send, with body than without it.
 func mayChangeAdmission(body *pb.Event) bool {
-	if slices.Contains(body.GetCallGrant().GetGrantedKinds(), pb.GrantKind_GRANT_KIND_GUEST_BAN) {
+	if kinds := body.GetCallGrant().GetGrantedKinds(); slices.Contains(kinds, pb.GrantKind_GRANT_KIND_GUEST_BAN) || slices.Contains(kinds, pb.GrantKind_GRANT_KIND_SILENCE) {
 		return true
 	}
 	return event.GetClass(body) == event.ClassControl && body.GetCreate() == nil && body.GetName() == nil &&

@@ -1,6 +1,7 @@
 # Bugs: bans, kicks, locks, roles and the end of a call
 
 - [A restart during an interrupted fetch made a new invite ineffective](adopted-marker-refuses-a-new-invite.md)
+- [A banned moderator lifted a guest's ban and a silence](banned-moderator-lifts-a-restriction.md)
 - [A concurrently banned moderator's promotion stays](banned-moderators-promotion-stays.md)
 - [After a short pause, `EndCall` never returned](call-end-hangs-after-a-pause.md)
 - [After a failover or a short pause, the end of a call missed an earlier joiner](call-end-misses-a-join-of-an-outage.md)
@@ -10,12 +11,19 @@
 - [A ban in an idle room never reached the banned user's server](core-idle-ban-not-sent.md)
 - [An acknowledged lock or end of a call lost to the event that it replaced](core-lock-reverted.md)
 - [A kicked moderator's acts outlived its revoked return](dropped-join-keeps-moderation.md)
+- [A silence that overtook a revoked promotion never applied](early-silence-never-applies.md)
+- [A server that entered a room lacked the stage](entering-server-lacks-grants.md)
+- [An erasure lifted a guest's ban and a silence](erasure-lifts-a-restriction.md)
+- [`WatchEvents` omitted guests' bans and silences](event-stream-omits-restrictions.md)
 - [A former server's first decline was refused in a room of version 2](former-server-cannot-decline.md)
+- [One moderator's grants blocked the stage for a day](grants-block-the-stage.md)
 - [A lock, an unlock or the end of a call was undone in a busy room](history-setting-reverted.md)
 - [A kick and its target's join in one batch ended no membership](kick-and-join-in-one-batch.md)
 - [A kick that is revoked during a catch-up hides nobody for good](kick-revoked-during-a-catch-up.md)
 - [A kick undoes its target's earlier invite in a fork](kick-undoes-an-earlier-invite.md)
+- [A silence ended without the level to end it](levels-end-a-silence.md)
 - [A device that a lifted ban had removed was told of a kick](lifted-ban-reported-as-a-kick.md)
+- [A lifted ban of a guest was enforced again](lifted-guest-ban-is-replayed.md)
 - [A ban was lost if one cut spanned its sender's promotion and demotion](lost-ban-of-a-temporary-moderator.md)
 - [A lost kick was not repeated if an invite had followed it](lost-kick-not-repeated-before-invite.md)
 - [An update that returned after a disk loss undid a later one](lost-update-undoes-a-later-one.md)
@@ -29,6 +37,7 @@
 - [A repetition overrode a later acknowledged decision](repetition-overrides-later-decision.md)
 - [Two servers' repetitions undid each other without end](repetitions-undo-each-other.md)
 - [A fork undoes the ban of a moderator who then resigned](resignation-undoes-a-ban.md)
+- [A restore lifted a guest's ban and a silence](restore-lifts-a-restriction.md)
 - [A lock that was already reversed ended a joiner's membership during a heal](reversed-lock-ejects-during-heal.md)
 - [A part of a fetched backlog admitted a banned user](reversed-unban-admits-during-a-fetch.md)
 - [A user whose ban awaited its repetition was served as a member](reverted-ban-target-moderates.md)
@@ -36,6 +45,7 @@
 - [An unban that a merge had undone was not repeated](reverted-unban-is-not-repeated.md)
 - [A lock dropped an invited user's join, and two promotions a valid ban](revocation-ignores-concurrent-grants.md)
 - [A second end of the call returned a member to a third server's roster](second-end-call-returns-a-member.md)
+- [The next speaker was a silenced user](silenced-hand-gets-the-floor.md)
 - [Two restarts made an earlier end of the call refuse a rejoin](two-restarts-revive-an-earlier-call-end.md)
 - [The server believed what a Join claimed](unverified-join-claims.md)
 - [A device that was updated after its server's lock ended at the next start](update-after-a-lock-ends-at-a-restart.md)

@@ -37,4 +37,5 @@
 | [lost-joins](lost-joins.md) | A resume restores its lost join |
 | [room-transfer](room-transfer.md) | The transfer of a room |
 | [stage](stage.md) | The stage: grants as call events |
+| [durable-restrictions](durable-restrictions.md) | Bans and silences are as durable as room state |
 | [trusted-names](trusted-names.md) | Trusted names, and several providers |

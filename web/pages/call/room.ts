@@ -20,7 +20,7 @@ const creatorLevel = 2 ** 53;
 /** The room's state, as last known. It decides only what is shown: the server authorises each action. */
 export class Room {
   state: RoomState | undefined;
-  /** The names of the guests whom this page has banned, by user ID. No server lists a guest's ban. */
+  /** The names of the guests whom this page has banned, by user ID. A server lists only their IDs. */
   readonly bannedGuests = new Map<string, string>();
   #call: Call | undefined;
   #requestCount = 0;

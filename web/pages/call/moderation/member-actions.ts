@@ -81,7 +81,7 @@ export function confirmBan(room: Room, { userId, name }: DepartedUser, onSettled
   const { roomId } = room;
   const isGuest = userId.startsWith("@=guest-");
   const effect = isGuest
-    ? "This guest leaves the call, and is banned for 12 hours. Another browser can use the link as a new guest."
+    ? "This guest leaves the call, until you lift the ban under Moderate. Another browser can use the link as a new guest."
     : `Every device of ${userId} leaves the call, and cannot return until you lift the ban under Moderate.`;
   confirmAction({
     question: `Ban ${name}?`,

@@ -185,8 +185,8 @@ export class ModerationDialog {
   async #liftBan(userId: string): Promise<void> {
     const { roomId } = this.room;
     await this.room.moderate(({ rooms }) => rooms.unbanUser({ roomId, userId }, callOptions), userId);
-    const wasGuest = this.room.bannedGuests.delete(userId);
-    if (wasGuest || this.#settings?.joinRule !== JoinRule.INVITE) return;
+    this.room.bannedGuests.delete(userId);
+    if (userId.startsWith("@=guest-") || this.#settings?.joinRule !== JoinRule.INVITE) return;
     this.#showResult(
       "unban-result",
       `The ban is lifted. The room is locked, so ${userId} also needs an invitation to return.`,
@@ -204,9 +204,8 @@ export class ModerationDialog {
     const listUsers = (membership: RoomMembership): UserRow[] =>
       (this.#settings?.members ?? [])
         .filter((member) => member.membership === membership)
-        .map(({ userId, reason }) => ({ userId, detail: reason }));
+        .map(({ userId, reason }) => ({ userId, detail: this.room.bannedGuests.get(userId) ?? reason }));
     const [invites, bans] = [listUsers(RoomMembership.INVITE), listUsers(RoomMembership.BAN)];
-    for (const [userId, name] of this.room.bannedGuests) bans.push({ userId, detail: name });
     const bannedIds = new Set(bans.map(({ userId }) => userId));
     const departures = this.departedUsers
       .list()
