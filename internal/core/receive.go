@@ -202,7 +202,7 @@ func (e *Engine) applyOriginInput(r *rooms.Room, o *replication.Origin, body any
 	case inbound.Checkpoint:
 		e.replication.ApplyCheckpoint(o, body.Marks, body.LiveIDs)
 	case inbound.GrantMessage:
-		e.replication.HandleGrantMessage(o, body.GrantMessage, body.ReceivedPrefixes)
+		replication.GrantExchange{Machine: e.replication}.HandleGrantMessage(o, body.GrantMessage, body.ReceivedPrefixes)
 	case inbound.Deletions:
 		r.HandleDeletions(o, body)
 	case inbound.HistoryRequest:

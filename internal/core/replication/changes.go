@@ -27,7 +27,7 @@ func (r *Room) recordChange(position *stream.Position) {
 
 // runPeriodicComparison sends each peer the changed watermarks, or schedules a summary for it.
 func (m *Machine) runPeriodicComparison(r *Room) {
-	m.offerNewGrants(r)
+	GrantExchange{m}.offerNewGrants(r)
 	changed, streamCount := r.changedPositions, 0
 	r.changedPositions = nil
 	for _, writer := range r.Origins {

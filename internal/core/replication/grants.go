@@ -38,6 +38,9 @@ type Grants interface {
 	HasStage() bool
 }
 
+// GrantExchange is the part of a Machine that exchanges grants.
+type GrantExchange struct{ *Machine }
+
 // grantFetch is a room's part of the exchange.
 type grantFetch struct {
 	// source is nil, or the peer of the last request. After timeoutAt another peer is asked too.
@@ -47,12 +50,12 @@ type grantFetch struct {
 	newPrefixes []uint64
 }
 
-func (m *Machine) sendGrantMessage(recipient *Origin, message *pb.GrantMessage) {
+func (m GrantExchange) sendGrantMessage(recipient *Origin, message *pb.GrantMessage) {
 	m.SendToPeer(recipient.Peer, &pb.ReplicationMessage{RoomId: recipient.Room.ID, Body: &pb.ReplicationMessage_Grants{Grants: message}})
 }
 
 // offerGrants offers all current grants.
-func (m *Machine) offerGrants(recipient *Origin) {
+func (m GrantExchange) offerGrants(recipient *Origin) {
 	if r := recipient.Room; r.Grants != nil && m.MayRead(recipient) {
 		prefixes := r.Grants.ListGrantPrefixes()
 		m.chargeWork(recipient.Peer, len(prefixes)/prefixesPerWorkUnit)
@@ -60,7 +63,7 @@ func (m *Machine) offerGrants(recipient *Origin) {
 	}
 }
 
-func (m *Machine) sendGrantOffer(recipient *Origin, prefixes []uint64) {
+func (m GrantExchange) sendGrantOffer(recipient *Origin, prefixes []uint64) {
 	if len(prefixes) > 0 && recipient.Peer.exchangesGrants() {
 		m.sendGrantMessage(recipient, &pb.GrantMessage{OfferedPrefixes: prefixes[:min(len(prefixes), MaxOfferedGrantCount)]})
 	}
@@ -71,7 +74,7 @@ func (p *Peer) exchangesGrants() bool {
 }
 
 // RelayGrant has the next periodic comparison of r offer a current grant of another server, which may have failed before it reached the rest.
-func (m *Machine) RelayGrant(r *Room, id event.ID) {
+func (m GrantExchange) RelayGrant(r *Room, id event.ID) {
 	if len(r.Origins) > 2 {
 		r.grantFetch.newPrefixes = append(r.grantFetch.newPrefixes, id.GetPrefix())
 		m.queueComparison(r)
@@ -79,7 +82,7 @@ func (m *Machine) RelayGrant(r *Room, id event.ID) {
 }
 
 // offerNewGrants is part of each periodic comparison.
-func (m *Machine) offerNewGrants(r *Room) {
+func (m GrantExchange) offerNewGrants(r *Room) {
 	prefixes := slices.DeleteFunc(r.grantFetch.newPrefixes, r.lacksGrant)
 	r.grantFetch.newPrefixes = nil
 	for _, remote := range r.ListRemoteOrigins() {
@@ -91,7 +94,7 @@ func (m *Machine) offerNewGrants(r *Room) {
 
 // BeginGrantAfterGap is BeginEvent for a grant of another server that is ahead of its stream. It reports whether the grant is new.
 // The owner then applies and stores it, and calls RecordOutOfOrder.
-func (m *Machine) BeginGrantAfterGap(writer *Origin, arrived *event.Event) (isNew bool) {
+func (m GrantExchange) BeginGrantAfterGap(writer *Origin, arrived *event.Event) (isNew bool) {
 	r := writer.Room
 	if r.history.HasEvent(arrived) {
 		return false
@@ -104,7 +107,7 @@ func (m *Machine) BeginGrantAfterGap(writer *Origin, arrived *event.Event) (isNe
 func (r *Room) lacksGrant(prefix uint64) bool { return r.Grants.FindGrantByPrefix(prefix) == nil }
 
 // HandleGrantMessage must be called after the events of message have been handled. received has their ID prefixes.
-func (m *Machine) HandleGrantMessage(sender *Origin, message *pb.GrantMessage, received map[uint64]bool) {
+func (m GrantExchange) HandleGrantMessage(sender *Origin, message *pb.GrantMessage, received map[uint64]bool) {
 	r := sender.Room
 	if len(message.RequestedPrefixes) > 0 {
 		m.serveGrants(sender, message.RequestedPrefixes)
@@ -145,7 +148,7 @@ func (o *Origin) addOfferedGrants(prefixes []uint64) {
 
 // serveGrants answers a request. If one of its grants has been superseded since the offer, a new offer precedes the answer, so that the
 // reader goes on waiting for the successor.
-func (m *Machine) serveGrants(reader *Origin, prefixes []uint64) {
+func (m GrantExchange) serveGrants(reader *Origin, prefixes []uint64) {
 	answer := &pb.GrantMessage{IsAnswer: true}
 	for _, prefix := range prefixes {
 		if current := reader.Room.Grants.FindGrantByPrefix(prefix); current != nil && m.MayRead(reader) {
@@ -160,7 +163,7 @@ func (m *Machine) serveGrants(reader *Origin, prefixes []uint64) {
 }
 
 // advanceGrantFetch sends a request if one is due, and reports whether a peer that has none unanswered may offer missing grants.
-func (m *Machine) advanceGrantFetch(r *Room) (hasOffers bool) {
+func (m GrantExchange) advanceGrantFetch(r *Room) (hasOffers bool) {
 	fetch := &r.grantFetch
 	for _, source := range r.ListRemoteOrigins() {
 		if len(source.offeredGrants) == 0 || source.requestedGrants != nil {

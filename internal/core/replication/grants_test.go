@@ -39,7 +39,7 @@ func (s *transcript) expectControlProgress(expected roomsync.Progress) {
 func TestOfferedGrantIsAwaitedAndFetchedFromOnePeerAtATime(t *testing.T) {
 	s := newGrantTranscript(t, grantProtocolVersion)
 	for _, name := range []string{"b", "c"} {
-		s.HandleGrantMessage(s.room.FindOrigin(name), &pb.GrantMessage{OfferedPrefixes: []uint64{7}}, nil)
+		GrantExchange{s.Machine}.HandleGrantMessage(s.room.FindOrigin(name), &pb.GrantMessage{OfferedPrefixes: []uint64{7}}, nil)
 		s.receiveSummary(name, &pb.RoomSummary{IsAnswer: true})
 	}
 	s.expectLines("to b: grants, renewal")
@@ -48,7 +48,7 @@ func TestOfferedGrantIsAwaitedAndFetchedFromOnePeerAtATime(t *testing.T) {
 	s.advanceTime(tickInterval)
 	s.expectLines("to c: grants, renewal")
 	s.expectControlProgress(roomsync.Fetching)
-	s.HandleGrantMessage(s.room.FindOrigin("c"), &pb.GrantMessage{IsAnswer: true}, map[uint64]bool{7: true})
+	GrantExchange{s.Machine}.HandleGrantMessage(s.room.FindOrigin("c"), &pb.GrantMessage{IsAnswer: true}, map[uint64]bool{7: true})
 	s.expectControlProgress(roomsync.Complete)
 }
 

@@ -176,7 +176,7 @@ func (m *Machine) Tick() {
 	hashBudget := maxHashCostPerTick
 	for r := range m.timedRooms {
 		isHashing, isBootstrapping, isAwaitingParents := m.advanceDigests(r, &hashBudget), m.advanceBootstrap(r), m.advanceParentFetch(r)
-		isFetching, isFetchingGrants, isForwarding := m.advanceFetch(r), m.advanceGrantFetch(r), m.advanceForwardedRenewals(r)
+		isFetching, isFetchingGrants, isForwarding := m.advanceFetch(r), GrantExchange{m}.advanceGrantFetch(r), m.advanceForwardedRenewals(r)
 		if !isHashing && !isBootstrapping && !isAwaitingParents && !isFetching && !isFetchingGrants && !isForwarding {
 			delete(m.timedRooms, r)
 		}

@@ -102,7 +102,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 				watermarks = r.encodeWatermarks()
 			}
 			if isAnswer || remote.needsAnswer {
-				m.offerGrants(remote)
+				GrantExchange{m}.offerGrants(remote)
 			}
 			m.sendSummary(remote, &pb.RoomSummary{Marks: watermarks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID}, renewals)
 		}

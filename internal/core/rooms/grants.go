@@ -14,7 +14,7 @@ import (
 // applyGrantAfterGap stores a grant of another server without advancing its stream, and reports whether it was new. This server's own
 // events stay in order, because a replay of its log would otherwise stop at the grant's sequence number.
 func (r *Room) applyGrantAfterGap(writer *replication.Origin, applied *event.Event, source graph.Source) bool {
-	if !r.isWithinQuota(writer, applied) || !r.table.Replication.BeginGrantAfterGap(writer, applied) {
+	if !r.isWithinQuota(writer, applied) || !(replication.GrantExchange{Machine: r.table.Replication}).BeginGrantAfterGap(writer, applied) {
 		return false
 	}
 	r.Stage.applyGrant(applied)
@@ -33,7 +33,7 @@ func (s *Stage) observeAuthorizedGrant(authorized *event.Event) {
 	current := s.grants.FindByPrefix(authorized.ID.GetPrefix())
 	if authorized.Stream.Origin != t.ServerName && t.Recovery.HasReplayed() && current != nil && !current.IsOld(s.getTime()) {
 		t.logEvent(authorized)
-		t.Replication.RelayGrant(r.Room, authorized.ID)
+		replication.GrantExchange{Machine: t.Replication}.RelayGrant(r.Room, authorized.ID)
 	}
 }
 
