@@ -1015,7 +1015,7 @@ export enum GrantKind {
   HAND = 4,
 
   /**
-   * Keeps a guest out of the call.
+   * Keeps a guest out of the call. Only release 0.4 grants it; later ones ban a guest by a member event.
    *
    * @generated from enum value: GRANT_KIND_GUEST_BAN = 5;
    */
