@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// The lengths of the results of Encode and EncodeForRecord.
-const checkpointSize, recordCheckpointSize = 40, 24
+const (
+	// The lengths of the results of Encode and EncodeForRecord.
+	checkpointSize, recordCheckpointSize = 40, 24
+	// format6CheckpointSize is the length in the stores and the logs of format 6, which have no lossEnd.
+	format6CheckpointSize = 32
+)
 
 // Checkpoint is a reading with the boot and the uptime at which it was taken. The zero Checkpoint is that of a store
 // without readings.
@@ -37,11 +41,11 @@ func DecodeCheckpoint(encoded []byte) (Checkpoint, error) {
 	if len(encoded) == 0 {
 		return Checkpoint{}, nil
 	}
-	if len(encoded) == recordCheckpointSize {
-		encoded = append(slices.Clip(encoded), make([]byte, checkpointSize-recordCheckpointSize)...)
+	if len(encoded) == recordCheckpointSize || len(encoded) == format6CheckpointSize {
+		encoded = append(slices.Clip(encoded), make([]byte, checkpointSize-len(encoded))...)
 	}
 	if len(encoded) != checkpointSize {
-		return Checkpoint{}, fmt.Errorf("the checkpoint of the elapsed clock has %d bytes, expected %d or %d", len(encoded), recordCheckpointSize, checkpointSize)
+		return Checkpoint{}, fmt.Errorf("the checkpoint of the elapsed clock has %d bytes, expected %d, %d or %d", len(encoded), recordCheckpointSize, format6CheckpointSize, checkpointSize)
 	}
 	return Checkpoint{
 		reading: Time(binary.BigEndian.Uint64(encoded)),

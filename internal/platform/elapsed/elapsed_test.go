@@ -199,3 +199,10 @@ func TestReadBootIsStableOnLinux(t *testing.T) {
 		t.Errorf("ReadBoot returned %v and %v on %s", first, second, runtime.GOOS)
 	}
 }
+
+func TestCheckpointOfStoreFormat6IsDecoded(t *testing.T) {
+	expected := Checkpoint{reading: 1, bootID: 2, uptime: 3, gapEnd: 4}
+	if actual, err := DecodeCheckpoint(expected.Encode()[:32]); actual != expected || err != nil {
+		t.Errorf("DecodeCheckpoint returned %+v and %v, expected %+v", actual, err, expected)
+	}
+}
