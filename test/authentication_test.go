@@ -264,7 +264,8 @@ func TestNewNodesAcceptTheProviderOfANewServer(t *testing.T) {
 
 func TestIssuerOfRelease03IsKept(t *testing.T) {
 	t.Parallel()
-	north, _ := startTwoOperators(t, buildRelease(t, "5db3917"))
+	north, south := startTwoOperators(t, buildRelease(t, release03))
+	south.installRelease(buildPreviousRelease(t))
 	first, other := startIdentityProvider(t), startIdentityProvider(t)
 	north.startWithProvider(first, "")
 	roomID := north.runCommand("room", "create", "Closed", "--token", first.token)
@@ -404,24 +405,19 @@ func TestJoinPrintsMessages(t *testing.T) {
 func TestNamesAndMessagesBesideThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	north, south := startTwoOperators(t, buildPreviousRelease(t))
-	north.installThisRelease()
+	north.installRelease(executable)
 	roomID, options := north.runCommand("room", "create", "--public", "--as", "alice"), client.JoinOptions{OnMessage: func(client.Message) {}}
 	alice := north.joinWithToken(roomID, north.runCommand("token", "alice", "--name", "Alice"), options)
 	bob := south.joinWithToken(roomID, south.runCommand("token", "bob"), options)
-	for _, member := range []client.Member{waitForMember(t, alice, bob), waitForMember(t, bob, alice)} {
-		if member.Name != "" || member.Kind != pb.MemberKind_MEMBER_KIND_UNSPECIFIED {
-			t.Errorf("a roster has %+v, expected no name and no kind", member)
+	if member := waitForMember(t, bob, alice); member.Name != "Alice" || member.Kind != pb.MemberKind_MEMBER_KIND_PERSON {
+		t.Errorf("the roster has %+v, expected the person Alice", member)
+	}
+	waitForMember(t, alice, bob)
+	for sender, recipient := range map[*client.Call]*client.Call{alice: bob, bob: alice} {
+		if results, err := sender.SendMessage(newStepContext(t), nil, recipient.GetMembershipID()); err != nil || results[0].Status != client.MessageDelivered {
+			t.Errorf("SendMessage returned %+v and %v, expected the status delivered", results, err)
 		}
 	}
-	if results, err := alice.SendMessage(newStepContext(t), nil, bob.GetMembershipID()); err != nil || results[0].Status != client.MessageUnsupported {
-		t.Errorf("a message to the previous release returns %+v and %v, expected the status unsupported", results, err)
-	}
-	if _, err := bob.SendToModerators(newStepContext(t), nil); err == nil || !strings.Contains(err.Error(), "release 0.3") {
-		t.Errorf("a message through the previous release returns %v, expected an error that names it", err)
-	}
-	north.expectFailure("needs room version 4", "room", "transfer", roomID, "@bob:south.test", "--as", "alice")
-	south.installThisRelease()
-	south.waitForOutput("person Alice", "roster", roomID, "--as", "bob")
 }
 
 func TestTransferReplacesTheCreator(t *testing.T) {

@@ -275,34 +275,6 @@ func TestServerWithALostKeyFileReturnsUnderItsName(t *testing.T) {
 	south.expectFailure("banned", "room", "join", roomID, "--as", "mallory")
 }
 
-func TestRollingUpgradeAndRollbackDuringACall(t *testing.T) {
-	t.Parallel()
-	previous := buildPreviousRelease(t)
-	north, south := startTwoOperators(t, previous)
-	call := startMonitoredCall(t, north.runCommand("room", "create", "--public", "--as", "alice"))
-	north.addMember(call, "alice")
-	south.addMember(call, "bob")
-	for _, o := range []*operator{north, south} {
-		o.runCommand("backup", "before-upgrade.tar")
-		o.executable, o.process.Command[0] = executable, executable
-		o.restartServer()
-		o.addMember(call, "upgraded")
-		o.runCommand("doctor")
-	}
-	north.runCommand("user", "suspend", "@mallory:north.test")
-
-	for _, o := range []*operator{north, south} {
-		requireSuccess(t, o.process.Stop())
-		o.executable, o.process.Command[0] = previous, previous
-		o.expectFailure("format version 7", "serve")
-		requireSuccess(t, os.RemoveAll(o.resolvePath("data")))
-		o.runCommand("restore", "before-upgrade.tar")
-		o.restartServer()
-		o.addMember(call, "downgraded")
-	}
-	north.expectFailure("suspended", "room", "create", "--as", "mallory")
-}
-
 func TestPreviousReleaseSharesACallWithAServerThatHasErased(t *testing.T) {
 	t.Parallel()
 	north, south := startTwoOperators(t, buildPreviousRelease(t))
@@ -324,26 +296,22 @@ func TestRollbackByRestoreUndoesNoErasureOfAPeer(t *testing.T) {
 	t.Parallel()
 	previous := buildPreviousRelease(t)
 	north, south := startTwoOperators(t, previous)
-	install := func(o *operator, installed string) {
-		o.executable, o.process.Command[0] = installed, installed
-		o.restartServer()
-	}
-	install(south, executable)
+	south.installRelease(executable)
 	call := startMonitoredCall(t, north.runCommand("room", "create", "--public", "--as", "alice"))
 	north.addMember(call, "alice")
 	south.addMember(call, "bob")
 	call.expectLockout(func() { south.runCommand("user", "suspend", "@bob:south.test") }, call.settled[1])
 	north.waitForOutput("@bob:", "history", call.roomID, "--as", "alice")
 	north.runCommand("backup", "before-upgrade.tar")
-	install(north, executable)
+	north.installRelease(executable)
 	south.runCommand("user", "erase", "@bob:south.test")
 
 	requireSuccess(t, north.process.Stop())
 	requireSuccess(t, os.RemoveAll(north.resolvePath("data")))
 	north.executable = previous
 	north.runCommand("restore", "before-upgrade.tar")
-	install(north, previous)
-	install(north, executable)
+	north.installRelease(previous)
+	north.installRelease(executable)
 	waitUntil(t, convergenceLimit, func() error {
 		export, err := north.tryCommand("user", "export", "@bob:south.test")
 		if strings.Contains(export, "@bob:") {

@@ -81,31 +81,25 @@ func TestInviteeAndBackendFollowARoomThroughAFailover(t *testing.T) {
 	chair.waitForOutput(bobID+" leave", "room", "show", roomID, "--as", "alice")
 }
 
-func TestRoomListsBesideThePreviousRelease(t *testing.T) {
+func TestRoomListsHaveTheRoomsOfRelease03(t *testing.T) {
 	t.Parallel()
-	north, south := startTwoOperators(t, buildPreviousRelease(t))
+	north, south := startTwoOperators(t, buildRelease(t, release03))
 	storedID := north.runCommand("room", "create", "Stored", "--as", "alice")
 	north.runCommand("room", "invite", storedID, "@bob:south.test", "--as", "alice")
 	south.runCommand("room", "join", storedID, "--as", "bob")
 	north.runCommand("room", "power", storedID, "@bob:south.test", "50", "--as", "alice")
-	north.installThisRelease()
+	south.installRelease(buildPreviousRelease(t))
+	north.installRelease(executable)
 
-	t.Log("A room that the previous release has stored is listed, and so is its server's invite in a shared room.")
+	t.Log("A room that release 0.3 has stored is listed, and so is an invite from release 0.4.")
 	north.waitForOutput("- Stored", "room", "list", "--as", "alice")
 	south.waitForOutput("@bob:south.test 50", "room", "show", storedID, "--as", "bob")
 	south.runCommand("room", "invite", storedID, "@carol:north.test", "--as", "bob")
 	north.waitForOutput("invited by @bob:south.test 0 0 - Stored", "room", "list", "--as", "carol")
 
-	t.Log("The previous release is named where it cannot take part.")
-	north.expectFailure("server south.test runs release 0.3", "room", "ring", storedID, "@bob:south.test", "--as", "alice")
-	current := shell{t: t, directory: south.directory}
-	current.expectFailure("as release 0.3 does", "room", "list", "--as", "bob")
-	current.expectFailure("as release 0.3 does", "events")
-
-	t.Log("An invite for its user arrives after its upgrade.")
+	t.Log("An invite reaches a user of release 0.4.")
 	roomID := north.runCommand("room", "create", "Later", "--as", "alice")
 	north.runCommand("room", "invite", roomID, "@dave:south.test", "--as", "alice")
-	south.installThisRelease()
 	south.waitForOutput("invited by @alice:north.test 0 0 - Later", "room", "list", "--as", "dave")
 }
 

@@ -284,7 +284,7 @@ func TestDetachedSurvivorWaitsForItsMirrorAndEnforcesAMissedBan(t *testing.T) {
 // addDeviceNode follows docs/operator-guide.md, with the present release.
 func addDeviceNode(t *testing.T, voter *operator) *operator {
 	added := copyOperator(voter)
-	added.installCurrentRelease()
+	added.executable, added.process.Command[0] = executable, executable
 	added.editConfig(func(c *config.Config) {
 		c.DataDirectory, c.Federation.DirectoryFile = added.resolvePath("data"), added.resolvePath("directory.toml")
 		c.Nodes.Address, c.Nodes.DeviceURL, c.Nodes.ServesOnlyDevices = "127.0.0.1:"+reservePort(t), added.url, true
@@ -318,20 +318,28 @@ func TestDeviceNodeIsAddedAndRemovedDuringACall(t *testing.T) {
 	}
 }
 
-func TestDeviceNodeNamesALeaderOfThePreviousRelease(t *testing.T) {
+func TestDeviceNodeNamesALeaderOfRelease03(t *testing.T) {
 	t.Parallel()
-	u := startNodeUpgrade(t, 1)
-	added := addDeviceNode(t, u.nodes[0])
+	first, _ := startTwoOperators(t, buildRelease(t, release03))
+	leader, _ := startThreeNodes(t, first)
+	added := addDeviceNode(t, leader)
 	waitUntil(t, convergenceLimit, func() error {
 		_, err := added.tryCommand("status")
 		if err == nil {
 			t.Fatal("the node is ready")
 		}
-		return checkContains(err.Error(), "node "+u.nodes[0].readNodeAddress()+" runs release 0.3")
+		return checkContains(err.Error(), "node "+leader.readNodeAddress()+" runs release 0.3")
 	})
+}
+
+func TestDeviceNodeServesUnderALeaderOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	u := startNodeUpgrade(t, 1)
+	added := addDeviceNode(t, u.nodes[0])
+	added.waitUntilReady()
+	u.requireService(added)
 	for _, upgraded := range u.nodes {
-		upgraded.installCurrentRelease()
-		upgraded.restartServer()
+		upgraded.installRelease(executable)
 	}
 	added.waitUntilReady()
 	u.requireService(added)

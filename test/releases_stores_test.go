@@ -63,15 +63,20 @@ func TestStoresAndBackupsOfEarlierReleasesOpenWhole(t *testing.T) {
 			requireSuccess(f.north.t, errors.Join(os.RemoveAll(f.north.resolvePath("data")), f.south.process.Start(), f.north.process.Start()))
 		},
 	}
+	writeWith := func(commit string) func(*testing.T) *oldFederation {
+		return func(t *testing.T) *oldFederation {
+			f := startOldFederation(t, buildRelease(t, commit))
+			f.north.runCommand("backup", "backup.tar")
+			return f
+		}
+	}
 	writers := map[string]struct {
 		formatVersion int
 		write         func(t *testing.T) *oldFederation
 	}{
-		release01: {3, func(t *testing.T) *oldFederation {
-			f := startOldFederation(t, buildRelease(t, release01))
-			f.north.runCommand("backup", "backup.tar")
-			return f
-		}},
+		release01:     {3, writeWith(release01)},
+		format6Commit: {6, writeWith(format6Commit)},
+		release04:     {7, writeWith(release04)},
 		release02: {4, func(t *testing.T) *oldFederation {
 			f := startOldFederation(t, buildRelease(t, release02))
 			f.killDuringCompaction()

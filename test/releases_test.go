@@ -1,30 +1,29 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
-	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/node"
-	"github.com/rollcall/rollcall/internal/store"
 )
 
-// The commits of the releases whose stores must open. A rolling upgrade must work from the last.
-const release01, release02, release03 = "e65c586", "f104dce", "5db3917"
+// The commits whose stores must open. A rolling upgrade must work from the last.
+const release01, release02, release03, format6Commit, release04 = "e65c586", "f104dce", "5db3917", "157a156a", "e8296d42"
 
 // buildMutex guards the releases in buildDirectory.
 var buildMutex sync.Mutex
 
 func buildPreviousRelease(t *testing.T) string {
 	t.Helper()
-	return buildRelease(t, release03)
+	return buildRelease(t, release04)
 }
 
 // buildRelease returns the executable of commit, and builds it once for all tests.
@@ -45,17 +44,25 @@ func buildRelease(t *testing.T, commit string) string {
 	return built
 }
 
-func TestPeerOfRelease02IsRefusedByName(t *testing.T) {
+func TestPeerOfAnEarlierReleaseIsRefusedByName(t *testing.T) {
 	t.Parallel()
-	const refusal = `server "south.test" runs a release before 0.3`
-	f := startOldFederation(t, buildRelease(t, release02))
+	for release, formatVersion := range map[string]int{release02: 3, release03: 5} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			checkPeerRefusal(t, startOldFederation(t, buildRelease(t, release)), formatVersion)
+		})
+	}
+}
+
+func checkPeerRefusal(t *testing.T, f *oldFederation, formatVersion int) {
+	const refusal = `server "south.test" runs release 0.3 or earlier`
 	north, south := f.north, f.south
 	north.process.Kill()
 	north.executable, north.process.Command[0] = executable, executable
 
 	t.Log("The first start converts nothing beside that peer.")
 	north.expectFailure(refusal, "serve")
-	north.requireFormat(3)
+	north.requireFormat(formatVersion)
 
 	t.Log("A peer that was down then is refused when it returns.")
 	south.process.Kill()
@@ -68,7 +75,7 @@ func TestPeerOfRelease02IsRefusedByName(t *testing.T) {
 	}
 	requireSuccess(t, checkContains(readFile(t, north.process.LogPath), "refusing the links of a server"))
 
-	t.Log("Its upgrade to release 0.3 ends that.")
+	t.Log("Its upgrade to release 0.4 ends that.")
 	south.process.Kill()
 	south.process.Command[0] = buildPreviousRelease(t)
 	requireSuccess(t, south.process.Start())
@@ -77,22 +84,48 @@ func TestPeerOfRelease02IsRefusedByName(t *testing.T) {
 }
 
 // Release 0.3 drops an unknown field of a request, and would report success for the rest.
-func TestPreviousReleaseIsNamedInsteadOfDroppingAField(t *testing.T) {
+func TestSDKRefusesAServerOfRelease03ByName(t *testing.T) {
 	t.Parallel()
-	north, _ := startTwoOperators(t, buildPreviousRelease(t))
+	north, _ := startTwoOperators(t, buildRelease(t, release03))
 	roomID := north.runCommand("room", "create", "Stored", "--as", "alice")
 	current := shell{t: t, directory: north.directory}
 
 	current.expectFailure("room_version needs a later server than release 0.3", "room", "create", "Hall", "--room-version", "4", "--as", "alice")
 	current.expectFailure("closes_call needs a later server than release 0.3", "room", "end", roomID, "--close", "--as", "alice")
-	current.expectFailure("SetRoomSetting, as release 0.3 does", "room", "set", roomID, "send_level", "50", "--as", "alice")
-	current.expectFailure("DiagnoseCall, as release 0.3 does", "call", "inspect", roomID)
+	current.expectFailure("SetRoomSetting; upgrade it", "room", "set", roomID, "send_level", "50", "--as", "alice")
+	current.expectFailure("DiagnoseCall; upgrade it", "call", "inspect", roomID)
 	if rooms := north.runCommand("rooms"); strings.Contains(rooms, "Hall") {
 		t.Errorf("a refused request has created a room:\n%s", rooms)
 	}
+	north.expectRefusedCall(roomID, "alice", `server "north.test" runs release 0.3 or earlier`)
+}
 
-	current.runCommand("room", "create", "Meeting", "--room-version", "3", "--as", "alice")
-	current.runCommand("room", "end", roomID, "--as", "alice")
+// The command `join` of each release is a program with that release's Go SDK.
+func TestSDKOfRelease04JoinsAndEarlierOnesAreRefusedByName(t *testing.T) {
+	t.Parallel()
+	previous := buildPreviousRelease(t)
+	north, _ := startTwoOperators(t, executable)
+	roomID, mediaAddress := north.runCommand("room", "create", "--public", "--as", "alice"), "127.0.0.1:"+reservePort(t)
+	north.executable = executable
+	north.startCommand("media", "--listen", mediaAddress)
+	listArguments := func(user string) []string {
+		return []string{"join", roomID, "--server", north.url, "--ca-file", north.resolvePath("certificate.pem"), "--token", north.runCommand("token", user), "--media", "ws://" + mediaAddress}
+	}
+	startJoin := func(installed, user string) (input io.Writer, outputPath string) {
+		_, input, outputPath = startTerminal(t, installed+" '"+strings.Join(listArguments(user), "' '")+"'")
+		return input, outputPath
+	}
+	refused := []string{buildRelease(t, release02), buildRelease(t, release03)}
+	currentInput, currentOutput := startJoin(executable, "alice")
+	previousInput, previousOutput := startJoin(previous, "bob")
+	waitUntil(t, stepTimeout, func() error {
+		fmt.Fprintln(currentInput, "sent by this release")
+		fmt.Fprintln(previousInput, "sent by release 0.4")
+		return errors.Join(checkContains(readFile(t, previousOutput), "sent by this release"), checkContains(readFile(t, currentOutput), "sent by release 0.4"))
+	})
+	for _, installed := range refused {
+		shell{t: t, directory: t.TempDir(), executable: installed}.expectFailure("SDK of release 0.3 or earlier", append(listArguments("carol"), "--listen")...)
+	}
 }
 
 // nodeUpgrade is three nodes of the previous release with a call and a ban. The first of nodes leads.
@@ -115,10 +148,6 @@ func startNodeUpgrade(t *testing.T, memberIndex int) *nodeUpgrade {
 	return u
 }
 
-func (o *operator) installCurrentRelease() {
-	o.executable, o.process.Command[0] = executable, executable
-}
-
 // requireService requires that a member joins through serving, and that the ban holds there.
 func (u *nodeUpgrade) requireService(serving *operator) {
 	u.t.Helper()
@@ -126,66 +155,47 @@ func (u *nodeUpgrade) requireService(serving *operator) {
 	serving.expectFailure("banned", "room", "join", u.roomID, "--as", "mallory")
 }
 
-// readStoreFormat needs a stopped node.
-func (o *operator) readStoreFormat() int {
-	loaded, err := config.Load(o.resolvePath("rollcall.toml"))
-	requireSuccess(o.t, err)
-	opened, err := store.Open(store.Options{Directory: loaded.DataDirectory})
-	requireSuccess(o.t, err)
-	defer opened.Close()
-	version, err := opened.ReadFormatVersion()
-	requireSuccess(o.t, err)
-	return version
-}
-
-func TestThreeNodesAreUpgradedInAnyOrderDuringACall(t *testing.T) {
+func TestThreeNodesAreUpgradedAndRolledBackDuringACall(t *testing.T) {
 	t.Parallel()
-	// Each element says whether the next node is the present leader.
-	for name, picksLeader := range map[string][]bool{"leader first": {true, true}, "leader second": {false, true}, "leader last": {false, false}, "leader, then follower": {true, false}} {
+	// The node at index 0 leads at first.
+	for name, order := range map[string][]int{"leader first": {0, 1, 2}, "leader second": {1, 0, 2}, "leader last": {1, 2, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := startNodeUpgrade(t, 0)
-			for remaining := slices.Clone(u.nodes); len(remaining) > 0; {
-				var addresses []string
-				for _, old := range remaining {
-					addresses = append(addresses, old.readNodeAddress())
+			for _, installed := range []string{executable, buildPreviousRelease(t)} {
+				for _, index := range order {
+					u.nodes[index].installRelease(installed)
+					u.requireService(u.nodes[index])
 				}
-				index := findLeaderIndex(t, remaining[0], addresses) // A node of the previous release leads until the last one stops.
-				if len(remaining) > 1 && !picksLeader[len(u.nodes)-len(remaining)] {
-					index = (index + 1) % len(remaining)
-				}
-				upgraded := remaining[index]
-				remaining = slices.Delete(remaining, index, index+1)
-				requireSuccess(t, upgraded.process.Stop())
-				if version := upgraded.readStoreFormat(); version >= store.FormatVersion {
-					t.Fatalf("a node of the previous release has stored format %d", version)
-				}
-				upgraded.installCurrentRelease()
-				upgraded.restartServer()
-				u.requireService(upgraded)
-			}
-			u.nodes[0].waitForOutput("3 nodes vote", "status")
-			requireSuccess(t, u.nodes[0].process.Stop())
-			if version := u.nodes[0].readStoreFormat(); version != store.FormatVersion {
-				t.Errorf("the format is %d after the upgrade, expected %d", version, store.FormatVersion)
+				u.nodes[0].waitForOutput("3 nodes vote", "status")
 			}
 			u.call.monitorFor(time.Second)
 		})
 	}
 }
 
-func TestNodeThatMissedTheUpgradeIsRefusedByName(t *testing.T) {
+func TestNodeOfRelease03IsRefusedByName(t *testing.T) {
 	t.Parallel()
-	u := startNodeUpgrade(t, 1)
-	old, upgraded := u.nodes[0], u.nodes[1:]
-	for _, follower := range upgraded {
-		follower.installCurrentRelease()
-		follower.restartServer()
+	previous := buildPreviousRelease(t)
+	first, south := startTwoOperators(t, buildRelease(t, release03))
+	old, upgraded := startThreeNodes(t, first)
+	u := &nodeUpgrade{t: t, roomID: first.runCommand("room", "create", "--public", "--as", "alice")}
+	first.runCommand("room", "ban", u.roomID, "@mallory:north.test", "--as", "alice")
+	for _, o := range append([]*operator{south}, upgraded...) {
+		o.installRelease(previous)
 	}
 	requireSuccess(t, old.process.Stop())
+	for _, follower := range upgraded {
+		follower.waitUntilReady()
+	}
+	u.call = startMonitoredCall(t, u.roomID)
+	for _, follower := range upgraded {
+		follower.installRelease(executable)
+	}
 	u.requireService(upgraded[0])
 
-	t.Log("The node returns with the previous release. It stores nothing, and is not elected.")
+	t.Log("The node returns with release 0.3. It stores nothing, and is not elected.")
+	logOffset := len(readFile(t, old.process.LogPath))
 	requireSuccess(t, old.process.Start())
 	waitUntil(t, convergenceLimit, func() error {
 		_, err := upgraded[0].tryCommand("status")
@@ -198,25 +208,20 @@ func TestNodeThatMissedTheUpgradeIsRefusedByName(t *testing.T) {
 	u.requireService(upgraded[1])
 	upgraded[findLeaderIndex(t, upgraded[0], []string{upgraded[0].readNodeAddress(), upgraded[1].readNodeAddress()})].restartServer()
 	requireSuccess(t, old.process.Stop())
-	if version := old.readStoreFormat(); version >= store.FormatVersion || strings.Contains(readFile(t, old.process.LogPath)[u.findLastStart(old):], "this node leads") {
-		t.Errorf("the node of the previous release has stored format %d, or has led", version)
+	old.requireFormat(5)
+	if strings.Contains(readFile(t, old.process.LogPath)[logOffset:], "this node leads") {
+		t.Error("the node of release 0.3 has led")
 	}
-	old.installCurrentRelease()
-	old.restartServer()
+	old.installRelease(executable)
 	u.requireService(old)
 }
 
-func (*nodeUpgrade) findLastStart(o *operator) int {
-	return strings.LastIndex(readFile(o.t, o.process.LogPath), "starting")
-}
-
-// P8: the only upgraded node has the longest log, so it is elected, and passes the log and the leadership on.
+// P8: the only upgraded node has the longest log, so it is elected by a node of the previous release.
 func TestLossOfTheLeaderDuringAnUpgradeKeepsTheServerUp(t *testing.T) {
 	t.Parallel()
 	u := startNodeUpgrade(t, 1)
 	leader, upgraded, old := u.nodes[0], u.nodes[1], u.nodes[2]
-	upgraded.installCurrentRelease()
-	upgraded.restartServer()
+	upgraded.installRelease(executable)
 	requireSuccess(t, old.process.Pause())
 	// The leader closes its stream to the silent node after 1 s, so that node lacks the second entry.
 	leader.runCommand("user", "suspend", "@oscar:north.test")
@@ -224,14 +229,15 @@ func TestLossOfTheLeaderDuringAnUpgradeKeepsTheServerUp(t *testing.T) {
 	leader.runCommand("user", "suspend", "@trudy:north.test")
 	leader.process.Kill()
 	requireSuccess(t, old.process.Resume())
-	old.waitForOutput(old.readNodeAddress()+" leader", "node", "list")
+	old.waitForOutput(upgraded.readNodeAddress()+" leader", "node", "list")
 	old.waitForOutput("@trudy:north.test", "user", "suspensions")
 	u.requireService(upgraded)
 }
 
-func (o *operator) installThisRelease() {
+// installRelease restarts the server with the executable installed.
+func (o *operator) installRelease(installed string) {
 	o.t.Helper()
-	o.executable, o.process.Command[0] = executable, executable
+	o.executable, o.process.Command[0] = installed, installed
 	o.restartServer()
 }
 
@@ -246,8 +252,10 @@ func (o *operator) expectRefusedCall(roomID, user, expectedCause string) {
 
 func TestFederationMovesToRoomVersion4BesideThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	north, south := startTwoOperators(t, buildPreviousRelease(t))
-	north.installThisRelease()
+	north, south := startTwoOperators(t, buildRelease(t, release03))
+	north.installRelease(buildPreviousRelease(t))
+	south.installRelease(buildPreviousRelease(t))
+	north.installRelease(executable)
 	authority := shell{t: t, directory: north.authority.directory}
 
 	t.Log("A room of version 3 is the default, and works on both releases.")
@@ -259,35 +267,11 @@ func TestFederationMovesToRoomVersion4BesideThePreviousRelease(t *testing.T) {
 	north.expectFailure("needs room version 4", "room", "set", sharedRoomID, "invite_level", "0", "--as", "alice")
 	north.expectFailure("minimum room version is 3", "room", "upgrade", sharedRoomID, "--as", "alice")
 
-	t.Log("A room of version 4 refuses the previous release by name, and its link stays up.")
-	const refusal = "has version 4, which server south.test does not support"
-	linkFailureCount := strings.Count(readFile(t, south.process.LogPath), "federation link is down")
+	t.Log("A room of version 4 can be created before the directory requires that version.")
 	hallID := north.runCommand("room", "create", "--public", "--room-version", "4", "--as", "alice")
-	north.runCommand("room", "set", hallID, "invite_level", "0", "--as", "alice")
 	hall := startMonitoredCall(t, hallID)
 	north.addMember(hall, "carol")
-	north.runCommand("room", "invite", hallID, "@bob:south.test", "--as", "carol")
-	south.expectRefusedCall(hallID, "bob", refusal)
-	south.expectFailure(refusal, "room", "join", hallID, "--as", "dave")
-	call.monitorFor(3 * time.Second)
-	if count := strings.Count(readFile(t, south.process.LogPath), "federation link is down"); count != linkFailureCount {
-		t.Errorf("the link of the previous release has failed %d times since the room was created", count-linkFailureCount)
-	}
-	if output := south.runCommand("rooms"); strings.Contains(output, hallID) {
-		t.Errorf("the previous release stores the room of version 4:\n%s", output)
-	}
-
-	t.Log("The previous release, as the only mirror, returns that room unread.")
-	north.process.Kill()
-	north.replaceDatabase()
-	north.waitForOutput("invite_level 0", "room", "show", hallID, "--as", "alice")
-	// A starting server lists none of a peer's members that have yet to resume, so the next restart waits for them.
-	north.addMember(call, "frank")
-
-	t.Log("The minimum version is published only once every server has it.")
 	authority.runCommand("directory", "set-minimum-room-version", "4")
-	north.expectFailure(`server "south.test"`, "directory", "publish", "--file", authority.resolvePath("directory.toml"))
-	south.installThisRelease()
 	north.publishDirectory()
 	south.waitForOutput("directory version 4", "status")
 

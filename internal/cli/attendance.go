@@ -145,7 +145,7 @@ func (r attendanceRow) formatCells() []string {
 	}
 }
 
-// profileColumns are the last, so that the columns of release 0.3 keep their indexes.
+// profileColumns are the last, so that the other columns keep their indexes.
 var profileColumns = []string{"name", "kind"}
 
 func (r attendanceRow) formatProfileCells() []string { return []string{escapeFormula(r.Name), r.Kind} }

@@ -104,7 +104,7 @@ func (a *publicKeyArgument) UnmarshalText(text []byte) (err error) {
 
 type directoryCreateCommand struct {
 	authorityFlags
-	MinimumRoomVersion uint32 `default:"4" help:"The room version that every server must support. A server of release 0.3 needs 3."`
+	MinimumRoomVersion uint32 `default:"4" help:"The room version that every server must support."`
 }
 
 func (c *directoryCreateCommand) Validate() error { return validateRoomVersion(c.MinimumRoomVersion) }

@@ -59,7 +59,7 @@ func resolveLocalEndpoint(loaded config.Config, prefersLocalSocket bool) (option
 	return options, err
 }
 
-// checkListenerName fails if another server has taken the plain HTTP listener of loaded. Release 0.3 states no name.
+// checkListenerName fails if another server has taken the plain HTTP listener of loaded.
 func checkListenerName(loaded config.Config) error {
 	address := getListenerAddress(loaded.Devices)
 	prober := http.Client{Transport: &http.Transport{DialContext: tcp.Dial, DisableKeepAlives: true}, Timeout: readinessTimeout}

@@ -69,7 +69,7 @@ func (s Server) ListAddresses() []string { return append([]string{s.Address}, s.
 type Directory struct {
 	version   uint64
 	authority ed25519.PublicKey
-	// minimumRoomVersion is zero for event.RoomVersion3, since release 0.3 rejects a file that states it.
+	// minimumRoomVersion is zero for event.RoomVersion3, which the signed file omits.
 	minimumRoomVersion uint32
 	servers            []Server // sorted by name
 	signature          []byte

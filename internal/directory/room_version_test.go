@@ -11,7 +11,7 @@ func TestMinimumRoomVersionIsSignedAndNeverFalls(t *testing.T) {
 	key := deriveKey("authority")
 	initial := mustEdit(CreateForRoomVersion(key, event.RoomVersion3, newServer("a.test")))
 	if bytes.Contains(initial.Encode(), []byte("minimum_room_version")) {
-		t.Errorf("release 0.3 rejects this file:\n%s", initial.Encode())
+		t.Errorf("the file states the default minimum:\n%s", initial.Encode())
 	}
 	raised := mustEdit(initial.RaiseMinimumRoomVersion(key, event.RoomVersion4))
 	_, err := ParseSelfSigned(bytes.Replace(raised.Encode(), []byte("minimum_room_version = 4"), nil, 1))

@@ -72,15 +72,11 @@ func (n *Node) persistLog(ready raft.Ready) error {
 	}
 	replacesEntries := hasSnapshot || len(ready.Entries) > 0 && ready.Entries[0].GetIndex() <= n.log.state.LastIndex
 	n.log.appendEntries(batch, ready.Entries)
-	n.hasNewFormat = n.hasNewFormat || slices.ContainsFunc(ready.Entries, writesNewFormat)
 	if err := n.saveLog(batch, ready.MustSync || hasSnapshot); err != nil {
 		return err
 	}
 	n.recordEntries(ready.Entries, replacesEntries)
-	if !replacesEntries {
-		return nil
-	}
-	return n.loadFormat()
+	return nil
 }
 
 func (n *Node) saveLog(batch *store.Batch, needsSync bool) error {
@@ -114,7 +110,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 	if l := n.getLeadership(); l != nil {
 		l.releaseEntries(entries)
 	} else if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.GetTerm() == n.group.Applied.Term && !n.isStopping {
-		if !n.isSteppingDown() && !n.transferLeadershipOnProblem() && !n.lacksUpgradedMajority() {
+		if !n.isSteppingDown() && !n.transferLeadershipOnProblem() {
 			n.startLeadership()
 		}
 	}

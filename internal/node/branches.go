@@ -120,7 +120,7 @@ func (n *Node) describeMissingLeader() string {
 	for _, address := range n.listVoters() {
 		switch p := n.peers[address]; {
 		case p == nil:
-		case n.isRefused(p):
+		case p.isRefused():
 			return "this node reaches no leader, and no majority may include " + describeRefusal(p)
 		case n.isInGroup(p) && (n.isOnOtherBranch(p) || n.outranksBranchOf(p)):
 			return "node " + address + " has another branch of the log since a rollback, and no branch has a majority; " +

@@ -75,10 +75,10 @@ func (n *Node) getGuardEndTime() clock.Time {
 	return n.guard.lastLeaderContactAt.Add(restartGuardTimeout)
 }
 
-// mayVoteEarly reports whether the node may skip step 1. A present leader may be deposed, and one of release 0.3 would serve at once.
+// mayVoteEarly reports whether the node may skip step 1. A present leader may be deposed.
 func (n *Node) mayVoteEarly() bool {
 	for _, p := range n.peers {
-		if n.isReachable(p) && (p.report.HasLeader || p.isOutdated()) {
+		if n.isReachable(p) && p.report.HasLeader {
 			return false
 		}
 	}
@@ -113,7 +113,7 @@ func (l *Leadership) extendHold() {
 		return
 	}
 	for _, p := range n.peers {
-		if !n.isReachable(p) || n.isRefused(p) || p.report.LastEntry.GetTerm() >= l.term {
+		if !n.isReachable(p) || p.report.LastEntry.GetTerm() >= l.term {
 			continue
 		}
 		// After an earlier election within the hold, inheritedEntry outranks that log.
@@ -257,8 +257,8 @@ func (n *Node) isFirstCandidate() bool {
 		if heardCount > len(voters)/2 {
 			order = cmp.Or(leaseOrder, order)
 		}
-		problemOrder := countTrue(n.getReportedProblem() != "") - countTrue(p.report.Problem != "")
-		if p.report.HasLeader && !p.report.SuspectsLeader || !n.isRefused(p) && cmp.Or(order, problemOrder, cmp.Compare(n.options.Address, p.address)) > 0 {
+		problemOrder := countTrue(n.getProblem() != "") - countTrue(p.report.Problem != "")
+		if p.report.HasLeader && !p.report.SuspectsLeader || cmp.Or(order, problemOrder, cmp.Compare(n.options.Address, p.address)) > 0 {
 			return false
 		}
 	}

@@ -151,7 +151,7 @@ func (n *Node) describeMissingNodes() string {
 		case p == nil:
 		case p.dialError != nil:
 			missing = append(missing, p.dialError.Error())
-		case n.isRefused(p):
+		case p.isRefused():
 			missing = append(missing, describeRefusal(p))
 		case !n.isReachable(p):
 			missing = append(missing, "node "+address)

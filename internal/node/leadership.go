@@ -76,7 +76,7 @@ func (n *Node) startLeadership() {
 	l.SetUnreadyReason("its leader is loading the store")
 	l.Store, l.overlay = n.options.Store.NewOverlay(l)
 	l.ctx, l.cancel = context.WithCancelCause(n.ctx)
-	n.leadership, n.servedTerm = l, l.term
+	n.leadership = l
 	n.options.Logger.Info("this node leads", "term", l.term, "is_intact", l.IsIntact)
 	// The other nodes connect their edges when they learn of it.
 	n.sendReports()

@@ -46,9 +46,6 @@ func (n *Node) reconcileMembers() {
 			continue
 		}
 		switch member := n.findMember(p.address); {
-		case n.isRefused(p):
-			n.logRefusal(p)
-			continue
 		case member == nil:
 			n.proposeMemberChange(newMemberChange(raftpb.ConfChangeAddLearnerNode, p.report.NodeId, p.address))
 		case member.NodeId != p.report.NodeId || p.lostTerm == n.leadership.term:
@@ -62,15 +59,6 @@ func (n *Node) reconcileMembers() {
 			continue
 		}
 		return
-	}
-}
-
-// logRefusal logs once for each node that it is refused.
-func (n *Node) logRefusal(p *peer) {
-	if p.refusedNodeID != p.report.NodeId {
-		p.refusedNodeID = p.report.NodeId
-		n.options.Logger.Error("a node is refused until it is upgraded, because its release cannot read the store's format",
-			"node", p.address, "release", p.report.Version, "store_format", storeFormat)
 	}
 }
 

@@ -5,7 +5,7 @@
 // and Confirm return only when a quorum has confirmed this node in this same term (leadership.go). The database of
 // every node holds only committed entries (apply.go). A node takes part only once enough others have reported what
 // its disk may have forgotten (guard.go). The first node with a database creates the group, and the leader adds
-// every node that reports to it (join.go, members.go). upgrade.go has the rules beside an earlier release. docs/operator-guide.md has the operator's view.
+// every node that reports to it (join.go, members.go). upgrade.go refuses earlier releases. docs/operator-guide.md has the operator's view.
 //
 // One goroutine, Run, owns all state. Other goroutines pass it functions, and act for it while it waits for the disk
 // (watchdog.go). A leader that cannot do its work hands over to another node (step_down.go).
@@ -114,10 +114,6 @@ type Node struct {
 	peers          map[string]*peer
 	// leadership is set from the first entry of its term that this node commits as the leader.
 	leadership *Leadership
-	// servedTerm is the term of the last Leadership.
-	servedTerm uint64
-	// hasNewFormat is set if the store or a stored entry has storeFormat.
-	hasNewFormat bool
 	// endedTerm is the last term in which this node stopped serving as the leader, at endedAt.
 	endedTerm uint64
 	endedAt   clock.Time
@@ -143,9 +139,6 @@ func New(options Options) (*Node, error) {
 	n.options.RetainedEntryCount = cmp.Or(n.options.RetainedEntryCount, defaultRetainedEntryCount)
 	n.options.Marker = cmp.Or(n.options.Marker, &marker.Marker{})
 	err := n.loadState()
-	if err == nil {
-		err = n.loadFormat()
-	}
 	if err != nil {
 		return nil, err
 	}

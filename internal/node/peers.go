@@ -58,9 +58,7 @@ type peer struct {
 	divergedAt   clock.Time
 	// catchUpIndex is what the leader had applied one tick ago.
 	catchUpIndex uint64
-	// refusedNodeID is the last node at this address that logRefusal has logged.
-	refusedNodeID uint64
-	// unsupportedRelease is set, and report is nil, if the latest report came from a release before 0.3.
+	// unsupportedRelease is set, and report is nil, if the latest report came from a release before 0.4.
 	unsupportedRelease string
 }
 
@@ -175,7 +173,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
 		n.sendSnapshot(p, message)
-	case p == nil || p.writer == nil || n.isRefused(p) && isFromLeader(message):
+	case p == nil || p.writer == nil || p.isRefused():
 		n.raft.ReportUnreachable(message.GetTo())
 	default:
 		wrapped := n.wrapRaftMessage(message)
@@ -195,7 +193,7 @@ func (n *Node) sendReports() {
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
 		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, SuspectsLeader: n.leaderWatch.isSuspected, DeviceUrl: n.options.DeviceURL,
 		RoomVersion: event.LatestRoomVersion, StoreFormat: storeFormat, IsContinuous: n.guard.isContinuous, RemainingGuardMs: uint32(n.guard.getRemainingWait(n.now).Milliseconds()),
-		Problem: n.getReportedProblem(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
+		Problem: n.getProblem(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()
@@ -206,7 +204,7 @@ func (n *Node) sendReports() {
 		if p.writer == nil {
 			continue
 		}
-		message.Body, message.StreamId, message.EchoedStreamIds = &pb.NodeMessage_Report{Report: n.adaptReport(p, report)}, p.streamID, p.listEchoedStreamIDs()
+		message.Body, message.StreamId, message.EchoedStreamIds = &pb.NodeMessage_Report{Report: p.adaptReport(report)}, p.streamID, p.listEchoedStreamIDs()
 		p.writer.Send(message)
 		if n.isReachable(p) && p.report.DirectoryVersion < current.GetVersion() {
 			message.Body = &pb.NodeMessage_Directory{Directory: current.Encode()}
@@ -255,7 +253,7 @@ func (n *Node) readMessages(accepted net.Conn) {
 }
 
 func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.Message) error {
-	if report := message.GetReport(); report != nil && !n.checkRelease(p, report) || p.unsupportedRelease != "" {
+	if report := message.GetReport(); report != nil && !n.checkRelease(p, report) || p.isRefused() {
 		return nil
 	}
 	if p.hasDiskNotice = message.GetIsWaitingForDisk(); p.hasDiskNotice {

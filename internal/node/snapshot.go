@@ -19,7 +19,7 @@ import (
 // sendSnapshot sends the store to p, which may be nil. handleReady calls it before it applies an entry, so the rows are those
 // that message describes.
 func (n *Node) sendSnapshot(p *peer, message *raftpb.Message) {
-	if p == nil || !n.isReachable(p) || n.isRefused(p) || message.GetSnapshot().GetMetadata().GetIndex() != n.group.Applied.Index {
+	if p == nil || !n.isReachable(p) || message.GetSnapshot().GetMetadata().GetIndex() != n.group.Applied.Index {
 		n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 		return
 	}
@@ -75,7 +75,7 @@ func (n *Node) receiveSnapshot(accepted net.Conn) {
 	err = n.call(n.ctx, func() error {
 		n.staged = staged
 		switch {
-		case n.raft == nil || header.GroupId != n.log.state.GroupId || n.peers[header.Address] != nil && n.peers[header.Address].unsupportedRelease != "":
+		case n.raft == nil || header.GroupId != n.log.state.GroupId || n.peers[header.Address] != nil && n.peers[header.Address].isRefused():
 		case message.GetTerm() >= n.raft.BasicStatus().GetTerm() && n.contradictsLeader(message, n.peers[header.Address].getCompactedEntry()):
 			return n.leaveGroup()
 		default:

@@ -190,14 +190,14 @@ func (n *Node) listNodes() (nodes []*pb.NodeStatus) {
 		listed := &pb.NodeStatus{Address: member.Address, IsVoter: member.IsVoter}
 		if p := n.peers[member.Address]; p != nil {
 			listed.IsReachable, listed.Version = n.isReachable(p), p.getRelease()
-			if n.isRefused(p) && (listed.IsReachable || p.unsupportedRelease != "") {
+			if p.isRefused() {
 				listed.Problem = OutdatedProblem
 			} else if listed.IsReachable {
 				listed.Problem = n.describeProblem(p, member)
 			}
 		} else if member.Address == n.options.Address {
 			listed.IsReachable, listed.IsLeader, listed.Version = true, n.leadership != nil, n.options.Version
-			listed.Problem = n.getReportedProblem()
+			listed.Problem = n.getProblem()
 		}
 		if applied := n.group.Applied.Index; n.leadership != nil {
 			listed.LagEntryCount = applied - min(applied, n.getStoredIndex(member))

@@ -6,14 +6,6 @@ import "go.etcd.io/raft/v3"
 // voter is free of problems. Under such a leader it is not ready.
 func (n *Node) SetProblem(problem string) { n.problem.Store(&problem) }
 
-// getReportedProblem returns why this node should not lead. Unlike getProblem, it includes a cause that leaves the node ready.
-func (n *Node) getReportedProblem() string {
-	if n.getProblem() == "" && n.lacksUpgradedMajority() {
-		return minorityProblem
-	}
-	return n.getProblem()
-}
-
 // getProblem returns why the server cannot rely on this node.
 func (n *Node) getProblem() string {
 	if n.raft == nil {
@@ -27,7 +19,7 @@ func (n *Node) findSuccessor() (successor *peer) {
 	var successorIndex uint64
 	for _, member := range n.group.Members {
 		p := n.peers[member.Address]
-		if !member.IsVoter || p == nil || !n.isInGroup(p) || p.report.IsStopping || p.report.NodeId != member.NodeId || n.isRefused(p) {
+		if !member.IsVoter || p == nil || !n.isInGroup(p) || p.report.IsStopping || p.report.NodeId != member.NodeId {
 			continue
 		}
 		index, order := n.getProgress(member.NodeId).Match, 0
@@ -44,7 +36,7 @@ func (n *Node) findSuccessor() (successor *peer) {
 // transferLeadershipOnProblem makes another node the leader if this one has a problem, and the other has none and has caught up. The
 // node must be Raft's leader.
 func (n *Node) transferLeadershipOnProblem() bool {
-	problem := n.getReportedProblem()
+	problem := n.getProblem()
 	if problem == "" {
 		return false
 	}

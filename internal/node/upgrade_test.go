@@ -76,7 +76,7 @@ func (o *oldNode) readMessages(accepted net.Conn) {
 }
 
 func TestOldNodeIsRefusedByName(t *testing.T) {
-	for release, roomVersion := range map[string]uint32{"v0.2": 0, "v0.3": minRoomVersion} {
+	for release, roomVersion := range map[string]uint32{"v0.2": 0, "v0.3": 3} {
 		t.Run(release, func(t *testing.T) {
 			runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
 				refused := followers[1]

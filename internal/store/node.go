@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -77,16 +76,4 @@ func (s *Store) IsBlank() (bool, error) {
 		return isBlank, nil
 	})
 	return isBlank, err
-}
-
-// FindEntryFormat returns the highest format version that entry, from Overlay.TakeEntries, writes, or zero.
-func FindEntryFormat(entry []byte) (version int) {
-	// Batch.AddEntry and ReadFormatVersion return the errors.
-	_ = visitWrites(entry, func(_ pebble.InternalKeyKind, key, value []byte) {
-		if string(key) == formatVersionKey {
-			written, _ := strconv.Atoi(string(value))
-			version = max(version, written)
-		}
-	})
-	return version
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// assignMirrors gives each server the three that follow it by name, and a write quorum of two. Release 0.3 has two, and a quorum of one.
-func (t *Timeline) assignMirrors(names []string, previousServers []int) {
+// assignMirrors gives each server the three that follow it by name, and a write quorum of two.
+func (t *Timeline) assignMirrors(names []string) {
 	count := len(t.servers)
 	order := make([]int, count)
 	for number := range order {
@@ -17,10 +17,7 @@ func (t *Timeline) assignMirrors(names []string, previousServers []int) {
 		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(names[a], names[b]) })
 	}
 	for index, number := range order {
-		mirrorCount, writeQuorum := 3, 2
-		if slices.Contains(previousServers, number) {
-			mirrorCount, writeQuorum = 2, 1
-		}
+		const mirrorCount, writeQuorum = 3, 2
 		t.servers[number].writeQuorum = min(writeQuorum, count-1)
 		for offset := range min(mirrorCount, count-1) {
 			t.servers[number].mirrors = append(t.servers[number].mirrors, order[(index+1+offset)%count])

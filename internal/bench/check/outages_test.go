@@ -18,18 +18,6 @@ func TestMirrorsFollowTheOrderOfNames(t *testing.T) {
 	}
 }
 
-func TestPreviousServerHasTwoMirrorsAndAWriteQuorumOfOne(t *testing.T) {
-	timeline, err := NewTimeline(TimelineOptions{ServerCount: 5, PreviousServers: []int{1}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for number, expected := range [][]int{{1, 2, 3}, {2, 3}} {
-		if actual := &timeline.servers[number]; !slices.Equal(actual.mirrors, expected) || actual.writeQuorum != len(expected)-1 {
-			t.Errorf("server %d needs %d of the mirrors %v, expected all but one of %v", number, actual.writeQuorum, actual.mirrors, expected)
-		}
-	}
-}
-
 func TestRebootedMirrorCountsOnceItsCopyIsConfirmed(t *testing.T) {
 	for name, test := range map[string]struct {
 		reboots   []Fault

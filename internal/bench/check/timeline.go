@@ -51,8 +51,6 @@ type TimelineOptions struct {
 	ServerCount int
 	// ServerNames determine each server's mirrors. Nil means that the names sort like the numbers.
 	ServerNames []string
-	// PreviousServers run release 0.3, which has fewer mirrors.
-	PreviousServers []int
 	// RoundTrip is that of a link without a fault.
 	RoundTrip  time.Duration
 	Faults     []Fault
@@ -144,7 +142,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
 
-	timeline.assignMirrors(options.ServerNames, options.PreviousServers)
+	timeline.assignMirrors(options.ServerNames)
 	builder := newTimelineBuilder(timeline)
 	for i, start := range boundaries[:len(boundaries)-1] {
 		builder.addEpoch(interval{start, boundaries[i+1]}, newTopology(options, start))

@@ -74,8 +74,6 @@ type Options struct {
 	// PreviousFraction of each call's devices run PreviousSDK.
 	PreviousSDK      SDK
 	PreviousFraction float64
-	// PreviousServers run the previous release.
-	PreviousServers []int
 	// JoinLimiter, if set, keeps new devices from taking the CPU of running ones, which in a deployment have
 	// their own. A wait at it counts as schedule lag and as join latency.
 	JoinLimiter *limiter.Limiter
@@ -152,7 +150,6 @@ func New(options Options) (*Driver, error) {
 func (d *Driver) buildTimeline() (*check.Timeline, error) {
 	s := d.Plan.Scenario
 	options := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration(), HasApproximateFaults: len(d.ExternalSchedule.Faults) > 0}
-	options.PreviousServers = d.PreviousServers
 	for server := range s.Servers.Count {
 		options.ServerNames = append(options.ServerNames, d.Environment.GetEndpoint(server).Name)
 	}

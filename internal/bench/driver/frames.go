@@ -192,9 +192,9 @@ func (d *device) receiveFrame(frame *travellingFrame) {
 		return
 	}
 	membershipCount := d.membershipCount.Load()
-	if holder, canHold := sdk.(speakingSDK); canHold && !d.call.Slots[frame.sender.Slot].IsSender {
+	if !d.call.Slots[frame.sender.Slot].IsSender {
 		held, arrivedAt := *frame, d.call.driver.Clock.GetElapsed()
-		holder.DecryptOrHold(held.Frame, func(decrypted []byte, err error) {
+		sdk.DecryptOrHold(held.Frame, func(decrypted []byte, err error) {
 			d.recordOutcome(record{kind: recordHeldDecryption, at: arrivedAt}, &held, membershipCount, decrypted, err)
 		})
 		return

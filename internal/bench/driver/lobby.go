@@ -25,7 +25,7 @@ type deviceLobby struct {
 	frameCount, keyCount int
 }
 
-// playLobbies opens a lobby CallGroup.Lobby before each join step. An SDK of an earlier release has none.
+// playLobbies opens a lobby CallGroup.Lobby before each join step. A device of Driver.PreviousSDK gets none.
 func (c *call) playLobbies() {
 	d := c.driver
 	for index, step := range c.script.Steps {

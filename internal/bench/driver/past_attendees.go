@@ -35,7 +35,7 @@ func (c *call) addPastAttendees(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for len(c.driver.PreviousServers) == 0 && !c.haveSameHeads(ctx, servers) {
+	for !c.haveSameHeads(ctx, servers) {
 		if err := runclock.Sleep(ctx, retryInterval); err != nil {
 			return fmt.Errorf("wait until servers %v have the events of the past attendees: %w", servers, err)
 		}

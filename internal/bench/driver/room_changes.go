@@ -10,7 +10,7 @@ import (
 
 // mayHaveAttendees is false if the room keeps version 3, in which each user who has been in the call can read the room.
 func (c *call) mayHaveAttendees() bool {
-	return len(c.driver.PreviousServers) == 0 && (c.Group.RoomVersion != event.RoomVersion3 || len(c.Group.RoomChanges) > 0)
+	return c.Group.RoomVersion != event.RoomVersion3 || len(c.Group.RoomChanges) > 0
 }
 
 // playRoomChanges repeats the upgrade before each setting, since a lost disk may have undone it. The checker requires each

@@ -13,7 +13,11 @@ type SDKCall interface {
 	WaitJoined(context.Context) (client.Receipt, error)
 	Encrypt(plaintext []byte) (client.Frame, error)
 	Decrypt(client.Frame) ([]byte, error)
+	DecryptOrHold(frame client.Frame, deliver func(plaintext []byte, err error))
 	Update(ctx context.Context, isSender bool, applicationData []byte) (client.Receipt, error)
+	PrepareToSpeak(context.Context) error
+	StartSpeaking(context.Context) error
+	StopSpeaking()
 	Leave(context.Context) (client.Receipt, error)
 	Close()
 }

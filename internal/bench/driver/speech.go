@@ -10,21 +10,11 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/plan"
 )
 
-// speakingSDK is what the SDK of release 0.3 lacks. That one speaks by Update, and holds no frame.
-type speakingSDK interface {
-	PrepareToSpeak(context.Context) error
-	StartSpeaking(context.Context) error
-	StopSpeaking()
-	DecryptOrHold(frame client.Frame, deliver func(plaintext []byte, err error))
-}
-
 // speech is the part of a device that plays the steps of the action "speak".
 type speech struct {
 	// cancel and done belong to the latest step. Only the script's goroutine uses them.
 	cancel context.CancelFunc
 	done   chan struct{}
-	// isPrepared is used by the steps, one at a time.
-	isPrepared bool
 	// isListedAsSender is used by the SDK's hooks.
 	isListedAsSender bool
 
@@ -55,7 +45,7 @@ func (d *device) playSpeechStep(step plan.Step) {
 		case plan.OperationSpeak:
 			err = d.startSpeech(ctx, step)
 		default:
-			err = d.stopSpeech(ctx)
+			d.stopSpeech()
 		}
 		// A device that is removed meanwhile has no entry to update.
 		if _, isRefusal := errors.AsType[*client.ServerError](err); isRefusal && ctx.Err() == nil && d.isMember() && !d.call.isBanned(d.User) {
@@ -66,12 +56,7 @@ func (d *device) playSpeechStep(step plan.Step) {
 
 func (d *device) prepareSpeech(ctx context.Context) (err error) {
 	d.call.setRole(d, true)
-	if sdk, isCurrent := d.sdk.(speakingSDK); isCurrent {
-		err = sdk.PrepareToSpeak(ctx)
-	} else {
-		_, err = d.sdk.Update(ctx, true, nil)
-	}
-	if d.speech.isPrepared = err == nil; err == nil {
+	if err = d.sdk.PrepareToSpeak(ctx); err == nil {
 		d.recordNow(record{kind: recordPrepared})
 	}
 	return err
@@ -82,12 +67,7 @@ func (d *device) startSpeech(ctx context.Context, step plan.Step) (err error) {
 	c := d.call
 	c.setRole(d, true)
 	d.recordNow(record{kind: recordSpeechRequest, delay: c.driver.Clock.GetElapsed() - step.At})
-	if sdk, isCurrent := d.sdk.(speakingSDK); isCurrent {
-		err = sdk.StartSpeaking(ctx)
-	} else if !d.speech.isPrepared {
-		err = d.prepareSpeech(ctx)
-	}
-	if err != nil {
+	if err = d.sdk.StartSpeaking(ctx); err != nil {
 		return err
 	}
 	d.speech.mutex.Lock()
@@ -100,19 +80,12 @@ func (d *device) startSpeech(ctx context.Context, step plan.Step) (err error) {
 	return nil
 }
 
-func (d *device) stopSpeech(ctx context.Context) (err error) {
-	sdk, isCurrent := d.sdk.(speakingSDK)
+func (d *device) stopSpeech() {
 	d.speech.mutex.Lock()
-	d.speech.isSpeaking, d.speech.isPrepared = false, false
-	if isCurrent {
-		sdk.StopSpeaking()
-	}
+	defer d.speech.mutex.Unlock()
+	d.speech.isSpeaking = false
+	d.sdk.StopSpeaking()
 	d.recordNow(record{kind: recordSpeechEnd})
-	d.speech.mutex.Unlock()
-	if !isCurrent {
-		_, err = d.sdk.Update(ctx, false, nil)
-	}
-	return err
 }
 
 // sendSpeechFrame sends a frame if the device, which joined as a listener, is speaking.

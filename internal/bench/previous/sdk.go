@@ -27,7 +27,7 @@ func startPreviousSDK(options client.Options, roomID string, joinOptions client.
 	if err != nil {
 		return nil, err
 	}
-	call, err := sdkClient.StartJoin(roomID, previous.JoinOptions{IsSender: joinOptions.IsSender, Observer: adaptObserver(joinOptions.Observer)})
+	call, err := sdkClient.StartJoin(roomID, previous.JoinOptions{IsSender: joinOptions.IsSender, PrefersSummary: joinOptions.PrefersSummary, Observer: adaptObserver(joinOptions.Observer)})
 	return previousCall{call}, err
 }
 
@@ -36,6 +36,8 @@ func adaptObserver(observer *client.Observer) *previous.Observer {
 		KeepAliveSent:     observer.KeepAliveSent,
 		ConnectionUp:      observer.ConnectionUp,
 		ConnectionDown:    observer.ConnectionDown,
+		MoveStarted:       observer.MoveStarted,
+		MoveEnded:         observer.MoveEnded,
 		JoinSent:          func(id previous.MembershipID, isResume bool) { observer.JoinSent(client.MembershipID(id), isResume) },
 		SnapshotApplied:   func(id previous.MembershipID, count int) { observer.SnapshotApplied(client.MembershipID(id), count) },
 		JoinAcknowledged:  func(receipt previous.Receipt) { observer.JoinAcknowledged(convertReceipt(receipt)) },
@@ -44,15 +46,15 @@ func adaptObserver(observer *client.Observer) *previous.Observer {
 			observer.MembershipEnded(client.MembershipID(id), pb.LeaveReason(reason))
 		},
 		RosterChanged: func(change previous.RosterChange) {
-			member := client.Member{ID: client.MembershipID(change.Member.ID), IsSender: change.Member.IsSender}
+			member := client.Member{ID: client.MembershipID(change.Member.ID), IsSender: change.Member.IsSender, StageRole: pb.StageRole(change.Member.StageRole)}
 			observer.RosterChanged(client.RosterChange{Kind: client.ChangeKind(change.Kind), Member: member, Reason: pb.LeaveReason(change.Reason)})
 		},
+		SummaryChanged: observer.SummaryChanged,
 		KeyEncrypted: func(index previous.KeyIndex, recipients []previous.MembershipID) {
-			ids := make([]client.MembershipID, len(recipients))
-			for position, id := range recipients {
-				ids[position] = client.MembershipID(id)
-			}
-			observer.KeyEncrypted(client.KeyIndex(index), ids)
+			observer.KeyEncrypted(client.KeyIndex(index), convertIDs(recipients))
+		},
+		BucketKeyUsed: func(index previous.KeyIndex, fingerprint uint64, enrolled []previous.MembershipID) {
+			observer.BucketKeyUsed(client.KeyIndex(index), fingerprint, convertIDs(enrolled))
 		},
 		KeyReceived: func(key previous.Key) {
 			observer.KeyReceived(client.Key{Sender: client.MembershipID(key.Sender), Index: client.KeyIndex(key.Index), Secret: key.Secret})
@@ -95,6 +97,26 @@ func (c previousCall) Encrypt(plaintext []byte) (client.Frame, error) {
 
 func (c previousCall) Decrypt(frame client.Frame) ([]byte, error) {
 	return c.Call.Decrypt(previous.Frame{Sender: previous.MembershipID(frame.Sender), Data: frame.Data})
+}
+
+func (c previousCall) DecryptOrHold(frame client.Frame, deliver func(plaintext []byte, err error)) {
+	c.Call.DecryptOrHold(previous.Frame{Sender: previous.MembershipID(frame.Sender), Data: frame.Data}, deliver)
+}
+
+func (c previousCall) PrepareToSpeak(ctx context.Context) error {
+	return convertError(c.Call.PrepareToSpeak(ctx))
+}
+
+func (c previousCall) StartSpeaking(ctx context.Context) error {
+	return convertError(c.Call.StartSpeaking(ctx))
+}
+
+func convertIDs(ids []previous.MembershipID) []client.MembershipID {
+	converted := make([]client.MembershipID, len(ids))
+	for index, id := range ids {
+		converted[index] = client.MembershipID(id)
+	}
+	return converted
 }
 
 func convertReceipt(receipt previous.Receipt) client.Receipt {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/config"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 )
 
@@ -32,11 +31,6 @@ func (r *run) validatePrevious() error {
 	for _, server := range r.Previous.Servers {
 		if server < 0 || server >= servers.Count {
 			return fmt.Errorf("previous server %d is not one of the scenario's %d servers", server, servers.Count)
-		}
-	}
-	for _, group := range r.plan.Scenario.CallGroups {
-		if group.RoomVersion > event.RoomVersion3 && len(r.Previous.Servers) > 0 {
-			return fmt.Errorf("room_version of call group %q is %d, but previous servers support only %d", group.Name, group.RoomVersion, event.RoomVersion3)
 		}
 	}
 	switch fraction := r.Previous.DeviceFraction; {

@@ -20,7 +20,6 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/platform/textfile"
 )
@@ -88,9 +87,6 @@ func (r *run) loadHosts() (err error) {
 // deriveFederation selects every server's address, and derives its keys and configuration.
 func (r *run) deriveFederation() (err error) {
 	r.federationOptions.RootDirectory, r.federationOptions.Executable = r.DataDirectory, r.ServerExecutable
-	if len(r.Previous.Servers) > 0 {
-		r.federationOptions.MinimumRoomVersion = event.RoomVersion3
-	}
 	nodes := listNodes(r.plan.Scenario.Servers)
 	for process, node := range nodes {
 		options, err := r.selectAddresses(nodes, process)

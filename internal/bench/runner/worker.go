@@ -37,7 +37,7 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 		JoinLimiter: limiter.New(joinPolicy, func() { <-monitor.Start() }),
 		Plan:        wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
 		Schedule: parent.schedule, ExternalSchedule: parent.externalSchedule,
-		PreviousSDK: PreviousSDK, PreviousFraction: task.Previous.DeviceFraction, PreviousServers: task.Previous.Servers,
+		PreviousSDK: PreviousSDK, PreviousFraction: task.Previous.DeviceFraction,
 	}
 	var joins joinLog
 	if task.JoinLogPath != "" {

@@ -243,7 +243,7 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 		flags.mayBeOld = held != nil && (state.wasUnproven || !flags.isComplete && (m.needsRestore || !state.wasComplete))
 		if state.announced == nil || *state.announced != flags || state.isInventoryStale {
 			state.announced, state.isInventoryStale = &flags, false
-			inventory := &pb.MirrorInventory{IsComplete: flags.isComplete, MayBeOld: flags.mayBeOld, ConfirmsPurges: true}
+			inventory := &pb.MirrorInventory{IsComplete: flags.isComplete, MayBeOld: flags.mayBeOld}
 			if held != nil {
 				needsSync, inventory.DirectoryVersion = true, held.directoryVersion
 				for incarnation, segment := range held.segments {

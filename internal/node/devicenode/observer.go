@@ -254,7 +254,7 @@ func (o *Observer) describeMissingLeader() string {
 	for _, address := range slices.Sorted(maps.Keys(o.voters)) {
 		switch voter := o.voters[address]; {
 		case link.IsUnknownPurpose(voter.dialError):
-			causes = append(causes, fmt.Sprintf("node %s runs release 0.3, which has no nodes that only serve devices, so upgrade it", address))
+			causes = append(causes, fmt.Sprintf("node %s runs release 0.3 or earlier; upgrade it", address))
 		case voter.dialError != nil:
 			causes = append(causes, voter.dialError.Error())
 		}

@@ -61,7 +61,7 @@ func NewPeerBoots(source *Source, encoded []byte, now clock.Time) (*PeerBoots, e
 // Record takes what a link with peerName, which may be closed, measures at now.
 func (p *PeerBoots) Record(peerName string, measured Measurement, isLinkOpen bool, now clock.Time) {
 	if measured.BootID == 0 {
-		return // Release 0.3 states no boot.
+		return // The hello states no boot.
 	}
 	own := p.source.boot
 	added := sample{PeerBootID: measured.BootID, PeerUptime: measured.Uptime, OwnBootID: own.ID, OwnUptime: own.UptimeAtEpoch + now.Sub(clock.Epoch)}

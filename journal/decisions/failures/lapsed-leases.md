@@ -23,7 +23,7 @@ That release refuses the report. Before an entry's expiry it removes a member on
 sign no leave, since the next leader could continue that membership or reuse the sequence number. Nor can it state where the log ends. So such a peer hides the member 35 s after the last renewal, as it does beside an origin of its own release.
 
 This was first listed as a limit, but it only follows from the design. A silence of 25 s has ended P6's protection, so the next leader need not continue the membership. A leave on a stream of its own reuses no number, and a
-majority of nodes can store it without a leader, since it contradicts no other write. That is not built, and [a test](../../../test/known-issues/previous-release-lists-a-silent-device) shows the issue on real processes.
+majority of nodes can store it without a leader, since it contradicts no other write. That is not built, and the issue [ended with that release](../interfaces/end-of-release-0.3.md).
 
 These are all the ways in which release 0.3 hides one member of a live server, by its code. None was tried.
 

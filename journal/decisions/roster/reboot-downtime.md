@@ -43,7 +43,7 @@ Two real servers ran an end of the call, a kick, and removals of a user and of a
 | 0.3 | 0.3 | 18 |
 | New | 0.3 | 18 |
 | 0.3 | New | 14. One overtaken join entered the room, since a removal without an age counted as old. Three later joins were refused after the downtime. |
-| 0.3 | New, with the wall date for such history | 15. That date can only refuse where zero admitted. The three refusals are [a limit](../../../test/known-issues/previous-release-states-no-age). |
+| 0.3 | New, with the wall date for such history | 15. That date can only refuse where zero admitted. The three refusals were a limit [until that release was refused](../interfaces/end-of-release-0.3.md). |
 
 Four kinds of rejoin that release 0.3 refused were refused after the upgrade too. One that it refused by a record of release 0.2 had become admitted, so such a record again has no removal of its device in its baseline.
 

@@ -32,7 +32,7 @@ release 0.3 applies too. One check remains, in the authorisation of a local join
 - The first version counted only upgrades and each server's deepest baseline. A stale upgrade that was the only one then lifted a ban for good, since release 0.2 marks no baseline, and 0.3
   moves its baseline past the upgrade. The random test missed that, because its first upgrade knew the whole history. See `TestStaleUpgradeLiftsNoBanOfAnOlderServer`.
 - It also took a repetition of release 0.3 for a new decision, so the migration restored a lock that a moderator had lifted. A repetition now has its original's position (`TestMigrationRestoresNoSupersededRepetition`).
-  One that is concurrent with an upgrade [still wins](../../../test/known-issues/repeated-ban-ends-a-call).
+  One that is concurrent with an upgrade still wins, but [no supported release signs one](../interfaces/end-of-release-0.3.md).
 - An event that had lost before every baseline stays lost, as it was under release 0.3.
 - A server of release 0.3 enforces only its own list. It admits its own user after a late upgrade has lifted the ban, until a moderator repeats that or the server is upgraded.
   Upgraded servers withhold keys from that user. They do not hide the entry, or rosters would differ.

@@ -3446,7 +3446,7 @@ type DeviceInspection struct {
 	UnacknowledgedKeyAgeMs uint32 `protobuf:"varint,6,opt,name=unacknowledged_key_age_ms,json=unacknowledgedKeyAgeMs,proto3" json:"unacknowledged_key_age_ms,omitempty"`
 	// Its latest requests for missing keys, to at most 8 senders.
 	KeyRequests []*KeyRequestInspection `protobuf:"bytes,7,rep,name=key_requests,json=keyRequests,proto3" json:"key_requests,omitempty"`
-	// The members of its PinReport, named like `membership_prefix`. An SDK of release 0.3 sends none.
+	// The members of its PinReport, named like `membership_prefix`.
 	RejectedPrefixes []uint64 `protobuf:"fixed64,8,rep,packed,name=rejected_prefixes,json=rejectedPrefixes,proto3" json:"rejected_prefixes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -449,7 +449,7 @@ type Hello struct {
 	AcceptsHeartbeats bool `protobuf:"varint,4,opt,name=accepts_heartbeats,json=acceptsHeartbeats,proto3" json:"accepts_heartbeats,omitempty"`
 	// Sets `accepts_fragments` if the server sends heartbeats, since a large frame would look like a missed one.
 	AcceptsFragmentsWithHeartbeats bool `protobuf:"varint,5,opt,name=accepts_fragments_with_heartbeats,json=acceptsFragmentsWithHeartbeats,proto3" json:"accepts_fragments_with_heartbeats,omitempty"`
-	// The device decrypts no member whose `stage_role` forbids it, and reads StageState. A room with a stage refuses other devices.
+	// The device decrypts no member whose `stage_role` forbids it, and reads StageState. The server refuses a Hello without it.
 	EnforcesStage bool `protobuf:"varint,45,opt,name=enforces_stage,json=enforcesStage,proto3" json:"enforces_stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -582,7 +582,7 @@ type Join struct {
 	// Asks for a summary in place of the whole roster; see RosterSnapshot.is_summary. A device that has had the whole
 	// roster must not set it again for that membership.
 	PrefersSummary bool `protobuf:"varint,30,opt,name=prefers_summary,json=prefersSummary,proto3" json:"prefers_summary,omitempty"`
-	// Asks for RoomState messages. A server of release 0.3 sends none.
+	// Asks for RoomState messages.
 	AcceptsRoomState bool `protobuf:"varint,60,opt,name=accepts_room_state,json=acceptsRoomState,proto3" json:"accepts_room_state,omitempty"`
 	// The device answers a MessageDelivery. It must be the same in every Join of a membership.
 	AcceptsMessages bool `protobuf:"varint,73,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
@@ -2617,6 +2617,7 @@ type Confirmation struct {
 	// Changes when keys for this origin may have been lost. Senders then repeat the unconfirmed ones.
 	LinkEpoch uint32 `protobuf:"varint,3,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	// The path to this origin carries only plain records. If it is the device's own origin, that holds for every path.
+	// Only a node of release 0.4 sets it, for a server with which it has had no link.
 	RefusesBuckets bool `protobuf:"varint,4,opt,name=refuses_buckets,json=refusesBuckets,proto3" json:"refuses_buckets,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2836,7 +2837,7 @@ type RosterDelta struct {
 	// stay valid, and every key that the device has not acknowledged follows.
 	IsResume bool `protobuf:"varint,5,opt,name=is_resume,json=isResume,proto3" json:"is_resume,omitempty"`
 	// A time on the server's clock from which the lease lasts at least 20 s. It is usually 0.5 s before the keep-alive that
-	// this delta answers, or 4 s in release 0.3. It may be zero if it has not changed.
+	// this delta answers. It may be zero if it has not changed.
 	KeepAliveAtUs int64 `protobuf:"varint,6,opt,name=keep_alive_at_us,json=keepAliveAtUs,proto3" json:"keep_alive_at_us,omitempty"`
 	// After a summary: the size of the whole roster. Zero if it has not changed.
 	MemberCount uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
@@ -3625,7 +3626,7 @@ type MessagePeer struct {
 	Member *Member `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// A device that has pinned the member's identity key verifies it.
 	IdentitySignature []byte `protobuf:"bytes,3,opt,name=identity_signature,json=identitySignature,proto3" json:"identity_signature,omitempty"`
-	// False if the member's SDK or home server is of release 0.3.
+	// The member's Join.accepts_messages.
 	AcceptsMessages bool `protobuf:"varint,4,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -277,7 +277,7 @@ type SessionOpen struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	UserId   string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	DeviceId string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
-	// For CallEntry, from the token. An edge of release 0.3 omits both.
+	// For CallEntry, from the token.
 	Name          string     `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Kind          MemberKind `protobuf:"varint,4,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
 	EnforcesStage bool       `protobuf:"varint,45,opt,name=enforces_stage,json=enforcesStage,proto3" json:"enforces_stage,omitempty"`
@@ -749,7 +749,7 @@ type RoomUpdate struct {
 	HasSameEntries bool `protobuf:"varint,6,opt,name=has_same_entries,json=hasSameEntries,proto3" json:"has_same_entries,omitempty"`
 	// The first update is still to come, and the edge may lack a leave. No renewal confirms the room until then.
 	IsStale bool `protobuf:"varint,20,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
-	// Set in a room's first update, in a complete batch, and after a change. A core of release 0.3 omits it.
+	// Set in a room's first update, in a complete batch, and after a change.
 	Moderators *Moderators `protobuf:"bytes,7,opt,name=moderators,proto3" json:"moderators,omitempty"`
 	// Set together with `moderators`.
 	Description *RoomDescription `protobuf:"bytes,60,opt,name=description,proto3" json:"description,omitempty"`
@@ -1187,7 +1187,7 @@ type RoomOrigin struct {
 	RenewedAtUs int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	// Set only on the way from an edge to a new leader: that of the last ServerRenewal.
 	SignedRenewal *SignedRenewal `protobuf:"bytes,11,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
-	// The last first-hand renewal, full or partial. A core of release 0.3 omits it. Only the next leader needs it.
+	// The last first-hand renewal, full or partial. Only the next leader needs it.
 	CoveredAtUs int64 `protobuf:"varint,13,opt,name=covered_at_us,json=coveredAtUs,proto3" json:"covered_at_us,omitempty"`
 	// The members whose TTL counts from neither `renewed_at_us` nor `covered_at_us`. Only the next leader needs them.
 	EntryDates    []*EntryDates `protobuf:"bytes,14,rep,name=entry_dates,json=entryDates,proto3" json:"entry_dates,omitempty"`

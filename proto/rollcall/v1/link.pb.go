@@ -112,20 +112,18 @@ type LinkHello struct {
 	DuplicateProof []byte `protobuf:"bytes,16,opt,name=duplicate_proof,json=duplicateProof,proto3" json:"duplicate_proof,omitempty"`
 	// The writer is the leader of several nodes, so another may take over within seconds when it falls silent.
 	HasOtherNodes bool `protobuf:"varint,17,opt,name=has_other_nodes,json=hasOtherNodes,proto3" json:"has_other_nodes,omitempty"`
-	// Grows with each restore of the writer's log, so it is greater for the newer of two copies of a server. Only release 0.3 sends zero.
+	// Grows with each restore of the writer's log, so it is greater for the newer of two copies of a server.
 	LogEpoch uint64 `protobuf:"varint,18,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// The writer's wall clock. It only confirms the reader's own, before stays expire.
 	WallTimeMs int64 `protobuf:"varint,20,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	// The latest room version that the writer's release supports. Zero means 2.
 	RoomVersion uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
-	// Set by release 0.3 if another node of its server may lack `room_version`, or is down. It is ignored.
-	HasOlderNodes bool `protobuf:"varint,31,opt,name=has_older_nodes,json=hasOlderNodes,proto3" json:"has_older_nodes,omitempty"`
 	// The boot of the writer's machine, and its uptime at time zero of the writer's stamps.
 	BootId         uint64 `protobuf:"fixed64,40,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	UptimeOffsetUs int64  `protobuf:"zigzag64,41,opt,name=uptime_offset_us,json=uptimeOffsetUs,proto3" json:"uptime_offset_us,omitempty"`
 	// The reader's latest boots on the writer's earlier links with it. A reader that has rebooted counts its downtime from them.
 	PeerBoots []*BootMeasurement `protobuf:"bytes,44,rep,name=peer_boots,json=peerBoots,proto3" json:"peer_boots,omitempty"`
-	// The additions to the protocol that every node of the writer's server supports. Release 0.3 sends zero.
+	// The additions to the protocol that every node of the writer's server supports. Release 0.4 sends 1. Earlier releases send zero, and are refused.
 	ProtocolVersion uint32 `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The `incarnation` of the leader that the writer has followed and replaced, or zero. It is never stored, so a copy of the disks lacks it.
 	PreviousIncarnation uint64 `protobuf:"fixed64,80,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
@@ -301,13 +299,6 @@ func (x *LinkHello) GetRoomVersion() uint32 {
 		return x.RoomVersion
 	}
 	return 0
-}
-
-func (x *LinkHello) GetHasOlderNodes() bool {
-	if x != nil {
-		return x.HasOlderNodes
-	}
-	return false
 }
 
 func (x *LinkHello) GetBootId() uint64 {
@@ -911,7 +902,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xfd\a\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xec\a\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -939,14 +930,13 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\tlog_epoch\x18\x12 \x01(\x04R\blogEpoch\x12 \n" +
 	"\fwall_time_ms\x18\x14 \x01(\x03R\n" +
 	"wallTimeMs\x12!\n" +
-	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x12&\n" +
-	"\x0fhas_older_nodes\x18\x1f \x01(\bR\rhasOlderNodes\x12\x17\n" +
+	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x12\x17\n" +
 	"\aboot_id\x18( \x01(\x06R\x06bootId\x12(\n" +
 	"\x10uptime_offset_us\x18) \x01(\x12R\x0euptimeOffsetUs\x12;\n" +
 	"\n" +
 	"peer_boots\x18, \x03(\v2\x1c.rollcall.v1.BootMeasurementR\tpeerBoots\x12)\n" +
 	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\x121\n" +
-	"\x14previous_incarnation\x18P \x01(\x06R\x13previousIncarnationJ\x04\b*\x10+J\x04\b+\x10,\"C\n" +
+	"\x14previous_incarnation\x18P \x01(\x06R\x13previousIncarnationJ\x04\b\x1f\x10 J\x04\b*\x10+J\x04\b+\x10,R\x0fhas_older_nodes\"C\n" +
 	"\vLapseReport\x124\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x1e.rollcall.v1.LapsedMembershipsR\x05rooms\"]\n" +
 	"\x11LapsedMemberships\x12\x17\n" +

@@ -437,8 +437,6 @@ type MirrorInventory struct {
 	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The `directory_version` of the last complete push, or zero.
 	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// Always true. Release 0.3 sends a `purge_query` only if it is set.
-	ConfirmsPurges bool `protobuf:"varint,4,opt,name=confirms_purges,json=confirmsPurges,proto3" json:"confirms_purges,omitempty"`
 	// The writer has not ruled out that its own disk is old, so the copy may lack records that it has acknowledged.
 	MayBeOld      bool `protobuf:"varint,5,opt,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -494,13 +492,6 @@ func (x *MirrorInventory) GetDirectoryVersion() uint64 {
 		return x.DirectoryVersion
 	}
 	return 0
-}
-
-func (x *MirrorInventory) GetConfirmsPurges() bool {
-	if x != nil {
-		return x.ConfirmsPurges
-	}
-	return false
 }
 
 func (x *MirrorInventory) GetMayBeOld() bool {
@@ -1122,15 +1113,14 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1d\n" +
 	"\n" +
-	"user_claim\x18\x03 \x01(\tR\tuserClaim\"\xde\x01\n" +
+	"user_claim\x18\x03 \x01(\tR\tuserClaim\"\xcc\x01\n" +
 	"\x0fMirrorInventory\x126\n" +
 	"\bsegments\x18\x01 \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\bsegments\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12+\n" +
-	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12'\n" +
-	"\x0fconfirms_purges\x18\x04 \x01(\bR\x0econfirmsPurges\x12\x1c\n" +
+	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12\x1c\n" +
 	"\n" +
-	"may_be_old\x18\x05 \x01(\bR\bmayBeOld\"\x94\x02\n" +
+	"may_be_old\x18\x05 \x01(\bR\bmayBeOldJ\x04\b\x04\x10\x05R\x0fconfirms_purges\"\x94\x02\n" +
 	"\vMirrorState\x12*\n" +
 	"\x04sets\x18\x01 \x03(\v2\x16.rollcall.v1.MirrorSetR\x04sets\x12i\n" +
 	"\x17silent_since_elapsed_us\x18\x02 \x03(\v22.rollcall.v1.MirrorState.SilentSinceElapsedUsEntryR\x14silentSinceElapsedUs\x12%\n" +

@@ -36,9 +36,8 @@ type NodeMessage struct {
 	//	*NodeMessage_Directory
 	//	*NodeMessage_IsWaitingForDisk
 	//	*NodeMessage_Format7RaftMessage
-	//	*NodeMessage_Format6RaftMessage
 	Body isNodeMessage_Body `protobuf_oneof:"body"`
-	// With a leader's raft_message: the last entry that the recipient has acknowledged. The term is zero if it is compacted.
+	// With a leader's Raft message: the last entry that the recipient has acknowledged. The term is zero if it is compacted.
 	Acknowledged *LogPosition `protobuf:"bytes,7,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// The sender has every entry that it ever acknowledged.
 	IsVerified bool `protobuf:"varint,8,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
@@ -157,15 +156,6 @@ func (x *NodeMessage) GetFormat7RaftMessage() []byte {
 	return nil
 }
 
-func (x *NodeMessage) GetFormat6RaftMessage() []byte {
-	if x != nil {
-		if x, ok := x.Body.(*NodeMessage_Format6RaftMessage); ok {
-			return x.Format6RaftMessage
-		}
-	}
-	return nil
-}
-
 func (x *NodeMessage) GetAcknowledged() *LogPosition {
 	if x != nil {
 		return x.Acknowledged
@@ -210,7 +200,7 @@ type NodeMessage_Report struct {
 }
 
 type NodeMessage_RaftMessage struct {
-	// A message of the Raft library.
+	// As format7_raft_message. Only release 0.4 sends it.
 	RaftMessage []byte `protobuf:"bytes,4,opt,name=raft_message,json=raftMessage,proto3,oneof"`
 }
 
@@ -230,13 +220,8 @@ type NodeMessage_IsWaitingForDisk struct {
 }
 
 type NodeMessage_Format7RaftMessage struct {
-	// Replaces raft_message for a leader whose log may have store format 7. A node that lacks that format drops it, and so never stores that log.
+	// A message of the Raft library. A node that lacks store format 7 drops it, and so never stores a log of that format.
 	Format7RaftMessage []byte `protobuf:"bytes,27,opt,name=format7_raft_message,json=format7RaftMessage,proto3,oneof"`
-}
-
-type NodeMessage_Format6RaftMessage struct {
-	// The same from a leader of store format 6.
-	Format6RaftMessage []byte `protobuf:"bytes,24,opt,name=format6_raft_message,json=format6RaftMessage,proto3,oneof"`
 }
 
 func (*NodeMessage_Report) isNodeMessage_Body() {}
@@ -250,8 +235,6 @@ func (*NodeMessage_Directory) isNodeMessage_Body() {}
 func (*NodeMessage_IsWaitingForDisk) isNodeMessage_Body() {}
 
 func (*NodeMessage_Format7RaftMessage) isNodeMessage_Body() {}
-
-func (*NodeMessage_Format6RaftMessage) isNodeMessage_Body() {}
 
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -331,7 +314,7 @@ type NodeReport struct {
 	HasHeardLeader bool `protobuf:"varint,14,opt,name=has_heard_leader,json=hasHeardLeader,proto3" json:"has_heard_leader,omitempty"`
 	// Why the node should not lead, or empty.
 	Problem string `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
-	// The latest room version that the node's release supports. A release before 0.3 sends zero.
+	// The latest room version that the node's release supports. Release 0.4 refuses a node below 3.
 	RoomVersion uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// As in NodeState.
 	TermStarts []*LogPosition `protobuf:"bytes,31,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
@@ -339,7 +322,7 @@ type NodeReport struct {
 	ServedPurgeRequest []byte `protobuf:"bytes,40,opt,name=served_purge_request,json=servedPurgeRequest,proto3" json:"served_purge_request,omitempty"`
 	// The node has served the purge requests of all entries up to this one. It may have served later ones too.
 	PurgedEntry *LogPosition `protobuf:"bytes,45,opt,name=purged_entry,json=purgedEntry,proto3" json:"purged_entry,omitempty"`
-	// The latest store format that the node's release reads. Release 0.3 sends zero.
+	// The latest store format that the node's release reads. A node below 7 is refused.
 	StoreFormat uint32 `protobuf:"varint,51,opt,name=store_format,json=storeFormat,proto3" json:"store_format,omitempty"`
 	// The node has lost no entry since it was last verified.
 	IsContinuous bool `protobuf:"varint,60,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
@@ -885,7 +868,6 @@ type EdgeLinkMessage struct {
 	//
 	//	*EdgeLinkMessage_EdgeBatch
 	//	*EdgeLinkMessage_CoreBatch
-	//	*EdgeLinkMessage_Keys
 	//	*EdgeLinkMessage_KeyEnvelope
 	Body isEdgeLinkMessage_Body `protobuf_oneof:"body"`
 	// Set in a follower's first message. It is random, and constant while the process runs.
@@ -960,15 +942,6 @@ func (x *EdgeLinkMessage) GetCoreBatch() *CoreBatch {
 	return nil
 }
 
-func (x *EdgeLinkMessage) GetKeys() *KeyPayload {
-	if x != nil {
-		if x, ok := x.Body.(*EdgeLinkMessage_Keys); ok {
-			return x.Keys
-		}
-	}
-	return nil
-}
-
 func (x *EdgeLinkMessage) GetKeyEnvelope() *KeyEnvelope {
 	if x != nil {
 		if x, ok := x.Body.(*EdgeLinkMessage_KeyEnvelope); ok {
@@ -1011,11 +984,6 @@ type EdgeLinkMessage_CoreBatch struct {
 	CoreBatch *CoreBatch `protobuf:"bytes,3,opt,name=core_batch,json=coreBatch,proto3,oneof"`
 }
 
-type EdgeLinkMessage_Keys struct {
-	// Only with a leader of release 0.3, which routes all keys.
-	Keys *KeyPayload `protobuf:"bytes,4,opt,name=keys,proto3,oneof"`
-}
-
 type EdgeLinkMessage_KeyEnvelope struct {
 	// The only body on the stream between two key routers.
 	KeyEnvelope *KeyEnvelope `protobuf:"bytes,30,opt,name=key_envelope,json=keyEnvelope,proto3,oneof"`
@@ -1025,71 +993,7 @@ func (*EdgeLinkMessage_EdgeBatch) isEdgeLinkMessage_Body() {}
 
 func (*EdgeLinkMessage_CoreBatch) isEdgeLinkMessage_Body() {}
 
-func (*EdgeLinkMessage_Keys) isEdgeLinkMessage_Body() {}
-
 func (*EdgeLinkMessage_KeyEnvelope) isEdgeLinkMessage_Body() {}
-
-// KeyPayload is a payload of a key lane.
-type KeyPayload struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its writer on the way to an edge, and its reader on the way from one.
-	ServerName    string `protobuf:"bytes,1,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
-	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	WrittenAtUs   int64  `protobuf:"varint,3,opt,name=written_at_us,json=writtenAtUs,proto3" json:"written_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeyPayload) Reset() {
-	*x = KeyPayload{}
-	mi := &file_rollcall_v1_node_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeyPayload) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyPayload) ProtoMessage() {}
-
-func (x *KeyPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_node_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeyPayload.ProtoReflect.Descriptor instead.
-func (*KeyPayload) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *KeyPayload) GetServerName() string {
-	if x != nil {
-		return x.ServerName
-	}
-	return ""
-}
-
-func (x *KeyPayload) GetPayload() []byte {
-	if x != nil {
-		return x.Payload
-	}
-	return nil
-}
-
-func (x *KeyPayload) GetWrittenAtUs() int64 {
-	if x != nil {
-		return x.WrittenAtUs
-	}
-	return 0
-}
 
 // DeviceNodeMessage is one message between a voter and a node that only serves devices. Each sends its kind of report.
 type DeviceNodeMessage struct {
@@ -1105,7 +1009,7 @@ type DeviceNodeMessage struct {
 
 func (x *DeviceNodeMessage) Reset() {
 	*x = DeviceNodeMessage{}
-	mi := &file_rollcall_v1_node_proto_msgTypes[9]
+	mi := &file_rollcall_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1021,7 @@ func (x *DeviceNodeMessage) String() string {
 func (*DeviceNodeMessage) ProtoMessage() {}
 
 func (x *DeviceNodeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_node_proto_msgTypes[9]
+	mi := &file_rollcall_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1034,7 @@ func (x *DeviceNodeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceNodeMessage.ProtoReflect.Descriptor instead.
 func (*DeviceNodeMessage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeviceNodeMessage) GetVoterReport() *VoterReport {
@@ -1177,7 +1081,7 @@ type DeviceNodeReport struct {
 
 func (x *DeviceNodeReport) Reset() {
 	*x = DeviceNodeReport{}
-	mi := &file_rollcall_v1_node_proto_msgTypes[10]
+	mi := &file_rollcall_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1093,7 @@ func (x *DeviceNodeReport) String() string {
 func (*DeviceNodeReport) ProtoMessage() {}
 
 func (x *DeviceNodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_node_proto_msgTypes[10]
+	mi := &file_rollcall_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1106,7 @@ func (x *DeviceNodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceNodeReport.ProtoReflect.Descriptor instead.
 func (*DeviceNodeReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeviceNodeReport) GetAddress() string {
@@ -1260,7 +1164,7 @@ type VoterReport struct {
 
 func (x *VoterReport) Reset() {
 	*x = VoterReport{}
-	mi := &file_rollcall_v1_node_proto_msgTypes[11]
+	mi := &file_rollcall_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1176,7 @@ func (x *VoterReport) String() string {
 func (*VoterReport) ProtoMessage() {}
 
 func (x *VoterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_node_proto_msgTypes[11]
+	mi := &file_rollcall_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1189,7 @@ func (x *VoterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterReport.ProtoReflect.Descriptor instead.
 func (*VoterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoterReport) GetTerm() uint64 {
@@ -1355,7 +1259,7 @@ var File_rollcall_v1_node_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\x1a\x1brollcall/v1/key_route.proto\x1a\x18rollcall/v1/mirror.proto\"\xd7\x04\n" +
+	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\x1a\x1brollcall/v1/key_route.proto\x1a\x18rollcall/v1/mirror.proto\"\xbf\x04\n" +
 	"\vNodeMessage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x121\n" +
@@ -1364,15 +1268,14 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04lost\x18\x05 \x01(\v2\x18.rollcall.v1.LogPositionH\x00R\x04lost\x12\x1e\n" +
 	"\tdirectory\x18\x06 \x01(\fH\x00R\tdirectory\x12/\n" +
 	"\x13is_waiting_for_disk\x18\x14 \x01(\bH\x00R\x10isWaitingForDisk\x122\n" +
-	"\x14format7_raft_message\x18\x1b \x01(\fH\x00R\x12format7RaftMessage\x122\n" +
-	"\x14format6_raft_message\x18\x18 \x01(\fH\x00R\x12format6RaftMessage\x12<\n" +
+	"\x14format7_raft_message\x18\x1b \x01(\fH\x00R\x12format7RaftMessage\x12<\n" +
 	"\facknowledged\x18\a \x01(\v2\x18.rollcall.v1.LogPositionR\facknowledged\x12\x1f\n" +
 	"\vis_verified\x18\b \x01(\bR\n" +
 	"isVerified\x12\x1b\n" +
 	"\tstream_id\x18\x15 \x01(\x06R\bstreamId\x12*\n" +
 	"\x11echoed_stream_ids\x18\x16 \x03(\x06R\x0fechoedStreamIds\x12\"\n" +
 	"\rhas_copy_mark\x18\x17 \x01(\bR\vhasCopyMarkB\x06\n" +
-	"\x04body\"7\n" +
+	"\x04bodyJ\x04\b\x18\x10\x19R\x14format6_raft_message\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbb\a\n" +
@@ -1443,25 +1346,18 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vOrphanedRun\x12(\n" +
 	"\x03run\x18\x01 \x01(\v2\x16.rollcall.v1.MirrorRunR\x03run\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12!\n" +
-	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\xa8\x03\n" +
+	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\x85\x03\n" +
 	"\x0fEdgeLinkMessage\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x127\n" +
 	"\n" +
 	"edge_batch\x18\x02 \x01(\v2\x16.rollcall.v1.EdgeBatchH\x00R\tedgeBatch\x127\n" +
 	"\n" +
-	"core_batch\x18\x03 \x01(\v2\x16.rollcall.v1.CoreBatchH\x00R\tcoreBatch\x12-\n" +
-	"\x04keys\x18\x04 \x01(\v2\x17.rollcall.v1.KeyPayloadH\x00R\x04keys\x12=\n" +
+	"core_batch\x18\x03 \x01(\v2\x16.rollcall.v1.CoreBatchH\x00R\tcoreBatch\x12=\n" +
 	"\fkey_envelope\x18\x1e \x01(\v2\x18.rollcall.v1.KeyEnvelopeH\x00R\vkeyEnvelope\x12\x17\n" +
 	"\aedge_id\x18\x06 \x01(\x06R\x06edgeId\x12A\n" +
 	"\x0eroster_digests\x18\a \x01(\v2\x1a.rollcall.v1.RosterDigestsR\rrosterDigests\x12!\n" +
 	"\fload_percent\x18\x1f \x01(\rR\vloadPercentB\x06\n" +
-	"\x04bodyJ\x04\b\x05\x10\x06\"k\n" +
-	"\n" +
-	"KeyPayload\x12\x1f\n" +
-	"\vserver_name\x18\x01 \x01(\tR\n" +
-	"serverName\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\x12\"\n" +
-	"\rwritten_at_us\x18\x03 \x01(\x03R\vwrittenAtUs\"\xe8\x01\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06R\x04keys\"\xe8\x01\n" +
 	"\x11DeviceNodeMessage\x12;\n" +
 	"\fvoter_report\x18\x01 \x01(\v2\x18.rollcall.v1.VoterReportR\vvoterReport\x12K\n" +
 	"\x12device_node_report\x18\x02 \x01(\v2\x1d.rollcall.v1.DeviceNodeReportR\x10deviceNodeReport\x12+\n" +
@@ -1501,7 +1397,7 @@ func file_rollcall_v1_node_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_node_proto_rawDescData
 }
 
-var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_rollcall_v1_node_proto_goTypes = []any{
 	(*NodeMessage)(nil),       // 0: rollcall.v1.NodeMessage
 	(*LogPosition)(nil),       // 1: rollcall.v1.LogPosition
@@ -1511,48 +1407,46 @@ var file_rollcall_v1_node_proto_goTypes = []any{
 	(*GroupMember)(nil),       // 5: rollcall.v1.GroupMember
 	(*OrphanedRun)(nil),       // 6: rollcall.v1.OrphanedRun
 	(*EdgeLinkMessage)(nil),   // 7: rollcall.v1.EdgeLinkMessage
-	(*KeyPayload)(nil),        // 8: rollcall.v1.KeyPayload
-	(*DeviceNodeMessage)(nil), // 9: rollcall.v1.DeviceNodeMessage
-	(*DeviceNodeReport)(nil),  // 10: rollcall.v1.DeviceNodeReport
-	(*VoterReport)(nil),       // 11: rollcall.v1.VoterReport
-	nil,                       // 12: rollcall.v1.NodeState.DeviceUrlsEntry
-	(*NodeStatus)(nil),        // 13: rollcall.v1.NodeStatus
-	(*MirrorRun)(nil),         // 14: rollcall.v1.MirrorRun
-	(*Stamp)(nil),             // 15: rollcall.v1.Stamp
-	(*EdgeBatch)(nil),         // 16: rollcall.v1.EdgeBatch
-	(*CoreBatch)(nil),         // 17: rollcall.v1.CoreBatch
-	(*KeyEnvelope)(nil),       // 18: rollcall.v1.KeyEnvelope
-	(*RosterDigests)(nil),     // 19: rollcall.v1.RosterDigests
-	(*AccountOwner)(nil),      // 20: rollcall.v1.AccountOwner
+	(*DeviceNodeMessage)(nil), // 8: rollcall.v1.DeviceNodeMessage
+	(*DeviceNodeReport)(nil),  // 9: rollcall.v1.DeviceNodeReport
+	(*VoterReport)(nil),       // 10: rollcall.v1.VoterReport
+	nil,                       // 11: rollcall.v1.NodeState.DeviceUrlsEntry
+	(*NodeStatus)(nil),        // 12: rollcall.v1.NodeStatus
+	(*MirrorRun)(nil),         // 13: rollcall.v1.MirrorRun
+	(*Stamp)(nil),             // 14: rollcall.v1.Stamp
+	(*EdgeBatch)(nil),         // 15: rollcall.v1.EdgeBatch
+	(*CoreBatch)(nil),         // 16: rollcall.v1.CoreBatch
+	(*KeyEnvelope)(nil),       // 17: rollcall.v1.KeyEnvelope
+	(*RosterDigests)(nil),     // 18: rollcall.v1.RosterDigests
+	(*AccountOwner)(nil),      // 19: rollcall.v1.AccountOwner
 }
 var file_rollcall_v1_node_proto_depIdxs = []int32{
 	2,  // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
 	1,  // 1: rollcall.v1.NodeMessage.lost:type_name -> rollcall.v1.LogPosition
 	1,  // 2: rollcall.v1.NodeMessage.acknowledged:type_name -> rollcall.v1.LogPosition
 	1,  // 3: rollcall.v1.NodeReport.last_entry:type_name -> rollcall.v1.LogPosition
-	13, // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
+	12, // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
 	1,  // 5: rollcall.v1.NodeReport.term_starts:type_name -> rollcall.v1.LogPosition
 	1,  // 6: rollcall.v1.NodeReport.purged_entry:type_name -> rollcall.v1.LogPosition
 	1,  // 7: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
-	12, // 8: rollcall.v1.NodeState.device_urls:type_name -> rollcall.v1.NodeState.DeviceUrlsEntry
+	11, // 8: rollcall.v1.NodeState.device_urls:type_name -> rollcall.v1.NodeState.DeviceUrlsEntry
 	1,  // 9: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
 	5,  // 10: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
-	14, // 11: rollcall.v1.OrphanedRun.run:type_name -> rollcall.v1.MirrorRun
-	15, // 12: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
-	16, // 13: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
-	17, // 14: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
-	8,  // 15: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
-	18, // 16: rollcall.v1.EdgeLinkMessage.key_envelope:type_name -> rollcall.v1.KeyEnvelope
-	19, // 17: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
-	11, // 18: rollcall.v1.DeviceNodeMessage.voter_report:type_name -> rollcall.v1.VoterReport
-	10, // 19: rollcall.v1.DeviceNodeMessage.device_node_report:type_name -> rollcall.v1.DeviceNodeReport
-	13, // 20: rollcall.v1.VoterReport.nodes:type_name -> rollcall.v1.NodeStatus
-	20, // 21: rollcall.v1.VoterReport.account_owners:type_name -> rollcall.v1.AccountOwner
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 11: rollcall.v1.OrphanedRun.run:type_name -> rollcall.v1.MirrorRun
+	14, // 12: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
+	15, // 13: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
+	16, // 14: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
+	17, // 15: rollcall.v1.EdgeLinkMessage.key_envelope:type_name -> rollcall.v1.KeyEnvelope
+	18, // 16: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
+	10, // 17: rollcall.v1.DeviceNodeMessage.voter_report:type_name -> rollcall.v1.VoterReport
+	9,  // 18: rollcall.v1.DeviceNodeMessage.device_node_report:type_name -> rollcall.v1.DeviceNodeReport
+	12, // 19: rollcall.v1.VoterReport.nodes:type_name -> rollcall.v1.NodeStatus
+	19, // 20: rollcall.v1.VoterReport.account_owners:type_name -> rollcall.v1.AccountOwner
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
@@ -1572,12 +1466,10 @@ func file_rollcall_v1_node_proto_init() {
 		(*NodeMessage_Directory)(nil),
 		(*NodeMessage_IsWaitingForDisk)(nil),
 		(*NodeMessage_Format7RaftMessage)(nil),
-		(*NodeMessage_Format6RaftMessage)(nil),
 	}
 	file_rollcall_v1_node_proto_msgTypes[7].OneofWrappers = []any{
 		(*EdgeLinkMessage_EdgeBatch)(nil),
 		(*EdgeLinkMessage_CoreBatch)(nil),
-		(*EdgeLinkMessage_Keys)(nil),
 		(*EdgeLinkMessage_KeyEnvelope)(nil),
 	}
 	type x struct{}
@@ -1586,7 +1478,7 @@ func file_rollcall_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_node_proto_rawDesc), len(file_rollcall_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -429,7 +429,7 @@ func (x *InviteUserRequest) GetRingUntil() *timestamppb.Timestamp {
 type InviteUserResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// With `ring_until`: RingUserResponse.is_delivered. A server of release 0.3 rings nobody, and never sets it.
+	// With `ring_until`: RingUserResponse.is_delivered.
 	IsRingDelivered bool `protobuf:"varint,2,opt,name=is_ring_delivered,json=isRingDelivered,proto3" json:"is_ring_delivered,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1648,14 +1648,12 @@ type GetRoomResponse struct {
 	// The entries that have not left, expired ones included, sorted by membership ID.
 	Entries []*RosterEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Set unless the caller is a moderator: `members` then has only the caller, the users of `entries`, invites and bans.
-	IsRestricted bool `protobuf:"varint,8,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
-	// Zero from release 0.3.
-	RoomVersion uint32 `protobuf:"varint,9,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
+	IsRestricted bool   `protobuf:"varint,8,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
+	RoomVersion  uint32 `protobuf:"varint,9,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// From room version 4 on: every setting that the server knows, with its value or default, and up to 64 unknown ones.
 	// A level is a decimal integer.
 	Settings map[string]string `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The user with the highest level. That of the creator is 2^53 unless `power_levels` lists it, and each transfer adds 2.
-	// Empty from release 0.3.
 	Owner         string `protobuf:"bytes,73,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
