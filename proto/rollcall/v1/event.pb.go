@@ -191,7 +191,7 @@ func (RoomMembership) EnumDescriptor() ([]byte, []int) {
 type MemberKind int32
 
 const (
-	// The member's home server or the reader's runs release 0.3, so the member has no trusted name either.
+	// The membership began under release 0.3, so it has no trusted name either.
 	MemberKind_MEMBER_KIND_UNSPECIFIED MemberKind = 0
 	MemberKind_MEMBER_KIND_PERSON      MemberKind = 1
 	// A guest has chosen its own name.
@@ -916,7 +916,7 @@ func (*Event_CallGrant) isEvent_Content() {}
 // RoomCreate is m.room.create. Its sender outranks every power level.
 type RoomCreate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 3 or 4. Release 0.3 also creates rooms of version 2. A room of version 1 rejects every event.
+	// 3 or 4. Stored rooms can have version 2. A room of version 1 rejects every event.
 	RoomVersion uint32 `protobuf:"varint,1,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// Makes the event ID, and so the room ID, unique.
 	Nonce         []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1577,7 +1577,7 @@ type CallEntry struct {
 	LeaseDelayMs uint32 `protobuf:"varint,8,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
 	// How long after its origin's last renewal the entry expires.
 	TtlMs uint32 `protobuf:"varint,9,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	// Join.accepts_buckets. A server of release 0.3 ignores it.
+	// Join.accepts_buckets.
 	AcceptsBuckets bool `protobuf:"varint,10,opt,name=accepts_buckets,json=acceptsBuckets,proto3" json:"accepts_buckets,omitempty"`
 	// From the token with which the membership began. Its type is bytes because release 0.3 accepts any. So a reader removes
 	// invalid UTF-8 and invisible characters, and keeps at most 128 bytes. Member and RosterEntry have that result.

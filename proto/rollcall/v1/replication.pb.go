@@ -522,7 +522,6 @@ type ReplicationMessage_Notices struct {
 }
 
 type ReplicationMessage_Knocks struct {
-	// Release 0.3 ignores it.
 	Knocks *KnockMessage `protobuf:"bytes,50,opt,name=knocks,proto3,oneof"`
 }
 
@@ -591,7 +590,7 @@ func (*ReplicationMessage_SummaryReminder) isReplicationMessage_Body() {}
 func (*ReplicationMessage_Grants) isReplicationMessage_Body() {}
 
 // Introduction says that the sender has just let a server without a copy bootstrap the room. The receiver may answer that server
-// as if it had sent a summary with these fields and `needs_answer`. Release 0.3 ignores it.
+// as if it had sent a summary with these fields and `needs_answer`.
 type Introduction struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	EnteringUserId string                 `protobuf:"bytes,1,opt,name=entering_user_id,json=enteringUserId,proto3" json:"entering_user_id,omitempty"`
@@ -727,7 +726,7 @@ type EventBatch struct {
 	Deletions []*StreamDeletion `protobuf:"bytes,3,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	// In a history page for a former server: the cursors whose next event is beyond its read limit, but may precede its exit.
 	Withheld []*StreamMark `protobuf:"bytes,4,rep,name=withheld,proto3" json:"withheld,omitempty"`
-	// Replaces `events` in a long history page, from protocol version 1 on. internal/event/pack.go has the format.
+	// Replaces `events` in a long history page. internal/event/pack.go has the format.
 	PackedEvents  []byte `protobuf:"bytes,5,opt,name=packed_events,json=packedEvents,proto3" json:"packed_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1580,7 +1580,7 @@ export type DeviceInspection = Message<"rollcall.v1.DeviceInspection"> & {
   keyRequests: KeyRequestInspection[];
 
   /**
-   * The members of its PinReport, named like `membership_prefix`. An SDK of release 0.3 sends none.
+   * The members of its PinReport, named like `membership_prefix`.
    *
    * @generated from field: repeated fixed64 rejected_prefixes = 8;
    */

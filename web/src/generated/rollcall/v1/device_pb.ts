@@ -196,7 +196,7 @@ export type Hello = Message<"rollcall.v1.Hello"> & {
   acceptsFragmentsWithHeartbeats: boolean;
 
   /**
-   * The device decrypts no member whose `stage_role` forbids it, and reads StageState. A room with a stage refuses other devices.
+   * The device decrypts no member whose `stage_role` forbids it, and reads StageState. The server refuses a Hello without it.
    *
    * @generated from field: bool enforces_stage = 45;
    */
@@ -368,7 +368,7 @@ export type Join = Message<"rollcall.v1.Join"> & {
   prefersSummary: boolean;
 
   /**
-   * Asks for RoomState messages. A server of release 0.3 sends none.
+   * Asks for RoomState messages.
    *
    * @generated from field: bool accepts_room_state = 60;
    */
@@ -1344,6 +1344,7 @@ export type Confirmation = Message<"rollcall.v1.Confirmation"> & {
 
   /**
    * The path to this origin carries only plain records. If it is the device's own origin, that holds for every path.
+   * Only a node of release 0.4 sets it, for a server with which it has had no link.
    *
    * @generated from field: bool refuses_buckets = 4;
    */
@@ -1474,7 +1475,7 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
 
   /**
    * A time on the server's clock from which the lease lasts at least 20 s. It is usually 0.5 s before the keep-alive that
-   * this delta answers, or 4 s in release 0.3. It may be zero if it has not changed.
+   * this delta answers. It may be zero if it has not changed.
    *
    * @generated from field: int64 keep_alive_at_us = 6;
    */
@@ -1882,7 +1883,7 @@ export type MessagePeer = Message<"rollcall.v1.MessagePeer"> & {
   identitySignature: Uint8Array;
 
   /**
-   * False if the member's SDK or home server is of release 0.3.
+   * The member's Join.accepts_messages.
    *
    * @generated from field: bool accepts_messages = 4;
    */

@@ -273,7 +273,7 @@ export const EventSchema: GenMessage<Event> = /*@__PURE__*/
  */
 export type RoomCreate = Message<"rollcall.v1.RoomCreate"> & {
   /**
-   * 3 or 4. Release 0.3 also creates rooms of version 2. A room of version 1 rejects every event.
+   * 3 or 4. Stored rooms can have version 2. A room of version 1 rejects every event.
    *
    * @generated from field: uint32 room_version = 1;
    */
@@ -647,7 +647,7 @@ export type CallEntry = Message<"rollcall.v1.CallEntry"> & {
   ttlMs: number;
 
   /**
-   * Join.accepts_buckets. A server of release 0.3 ignores it.
+   * Join.accepts_buckets.
    *
    * @generated from field: bool accepts_buckets = 10;
    */
@@ -944,7 +944,7 @@ export const RoomMembershipSchema: GenEnum<RoomMembership> = /*@__PURE__*/
  */
 export enum MemberKind {
   /**
-   * The member's home server or the reader's runs release 0.3, so the member has no trusted name either.
+   * The membership began under release 0.3, so it has no trusted name either.
    *
    * @generated from enum value: MEMBER_KIND_UNSPECIFIED = 0;
    */

@@ -178,7 +178,7 @@ export type InviteUserResponse = Message<"rollcall.v1.InviteUserResponse"> & {
   receipt?: Receipt | undefined;
 
   /**
-   * With `ring_until`: RingUserResponse.is_delivered. A server of release 0.3 rings nobody, and never sets it.
+   * With `ring_until`: RingUserResponse.is_delivered.
    *
    * @generated from field: bool is_ring_delivered = 2;
    */
@@ -737,8 +737,6 @@ export type GetRoomResponse = Message<"rollcall.v1.GetRoomResponse"> & {
   isRestricted: boolean;
 
   /**
-   * Zero from release 0.3.
-   *
    * @generated from field: uint32 room_version = 9;
    */
   roomVersion: number;
@@ -753,7 +751,6 @@ export type GetRoomResponse = Message<"rollcall.v1.GetRoomResponse"> & {
 
   /**
    * The user with the highest level. That of the creator is 2^53 unless `power_levels` lists it, and each transfer adds 2.
-   * Empty from release 0.3.
    *
    * @generated from field: string owner = 73;
    */
