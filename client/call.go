@@ -212,7 +212,7 @@ func (c *Call) WaitJoined(ctx context.Context) (Receipt, error) {
 
 // Update makes the device a sender or a listener and replaces its application data. If ctx ends
 // first, the update may still take effect. A listener becomes a sender once the members have its key,
-// or after 5 s. StartSpeaking does not wait for that.
+// or after 5 s. StartSpeaking does not wait for that. A sender stops encrypting at once, even if the update fails.
 func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte) (Receipt, error) {
 	entry, err := newEntry(isSender, applicationData)
 	if err != nil {
@@ -220,9 +220,14 @@ func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isListening = !isSender; c.isListening {
+		c.cancelStarts()
+	}
+	c.advance(c.clock.Now())
 	if err := c.waitUntil(ctx, func() bool { return c.update == nil }); err != nil {
 		return Receipt{}, fmt.Errorf("update: %w", err)
 	}
+	entry.IsSender = !c.isListening // Waiting calls proceed in any order, and the latest one decides.
 	update := &operation{entry: entry}
 	c.update = update
 	c.advance(c.clock.Now())

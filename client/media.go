@@ -67,8 +67,9 @@ func (c *Call) EncryptTrack(track Track, plaintext []byte) (Frame, error) {
 	if err := c.checkSender(); err != nil {
 		return Frame{}, err
 	}
-	data, err := c.membership.ring.EncryptTrack(c.clock.Now(), track, plaintext)
-	c.observeSenderKey()
+	now := c.clock.Now()
+	data, err := c.membership.ring.EncryptTrack(now, track, plaintext)
+	c.observeSenderKey(now)
 	if err != nil {
 		return Frame{}, err
 	}
@@ -94,8 +95,9 @@ func (c *Call) ExportTrackKey(track Track) (key Key, firstCounter uint64, err er
 	if err := c.checkSender(); err != nil {
 		return Key{}, 0, err
 	}
-	defer c.observeSenderKey()
-	key, firstCounter, err = c.membership.ring.ExportSenderKey(c.clock.Now(), track)
+	now := c.clock.Now()
+	defer c.observeSenderKey(now)
+	key, firstCounter, err = c.membership.ring.ExportSenderKey(now, track)
 	c.membership.exportedUntil = max(c.membership.exportedUntil, key.ValidUntil)
 	return key, firstCounter, err
 }
@@ -112,7 +114,7 @@ func (c *Call) checkSender() error {
 		return ErrLeft
 	case !event.MaySend(c.membership.getStageRole()):
 		return ErrNoRightToSend
-	case c.isPaused && c.entry.IsSender, c.isPaused && c.membership.canSend():
+	case c.isMuted() && (c.entry.IsSender || c.membership.canSend()):
 		return ErrNotSpeaking
 	case c.membership.canSend():
 		return nil
@@ -167,7 +169,7 @@ func (c *Call) pollKeys(now clock.Time) clock.Time {
 	if effects.NeedsKeepAlive && c.isSynchronized {
 		c.connector.requestKeepAlive(now)
 	}
-	c.observeSenderKey()
+	c.observeSenderKey(now)
 	return min(effects.WakeAt, firstKeyDeadline)
 }
 
@@ -180,16 +182,21 @@ func (c *Call) sendWithHandles(message *pb.ClientMessage) {
 	}
 }
 
-// observeSenderKey reports a new key index, and a validity that has fallen below that of an exported key (P4).
-func (c *Call) observeSenderKey() {
+// observeSenderKey reports a new key index, a key that can be exported again, and a validity that has fallen below that of an
+// exported key (P4).
+func (c *Call) observeSenderKey(now clock.Time) {
 	signalChannel(c.keysChanged)
 	own := c.membership
 	index, validUntil := own.ring.GetSenderIndex()
 	isRevoked := validUntil < own.exportedUntil
-	if isRevoked {
+	hasExpired := own.exportedUntil != 0 && now >= own.exportedUntil
+	if isRevoked || hasExpired {
 		own.exportedUntil = 0
 	}
-	if isRevoked || index != 0 && index != own.observedIndex && own.canSend() && own.stage.MaySend() && !c.isPaused {
+	maySend := index != 0 && c.checkSender() == nil
+	wasUsable := own.isKeyUsable && !hasExpired
+	own.isKeyUsable = maySend && now < validUntil
+	if isRevoked || maySend && index != own.observedIndex || own.isKeyUsable && !wasUsable {
 		own.observedIndex = cmp.Or(index, own.observedIndex)
 		if c.observer.SenderKeyChanged != nil {
 			c.observer.SenderKeyChanged(own.observedIndex)
@@ -200,7 +207,11 @@ func (c *Call) observeSenderKey() {
 // revokeExportedKey tells an engine that it must stop, because the membership of its key is ending or the device has stopped speaking.
 func (c *Call) revokeExportedKey() {
 	signalChannel(c.keysChanged)
-	if own := c.membership; own != nil && own.exportedUntil != 0 {
+	own := c.membership
+	if own == nil {
+		return
+	}
+	if own.isKeyUsable = false; own.exportedUntil != 0 {
 		own.exportedUntil = 0
 		if c.observer.SenderKeyChanged != nil {
 			c.observer.SenderKeyChanged(own.observedIndex)

@@ -82,8 +82,10 @@ func (move *nodeMove) sendResume() (isSent bool) {
 	c := move.call
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isIdle := c.request.isJoined && c.update == nil && c.leave == nil && c.membership.firstKeyDeadline == 0 && len(c.outgoing) == 0
-	if !isIdle || c.endErr != nil || c.connection != move.source || !c.isSynchronized {
+	if c.endErr != nil || c.connection != move.source || !c.isSynchronized {
+		return false
+	}
+	if !c.request.isJoined || c.update != nil || c.leave != nil || c.membership.firstKeyDeadline != 0 || len(c.outgoing) > 0 {
 		return false
 	}
 	// The source's node delays its delivery reports for each key that stays unacknowledged there.

@@ -73,6 +73,8 @@ type membership struct {
 	firstKeyDeadline clock.Time
 	// observedIndex is the last one passed to Observer.SenderKeyChanged.
 	observedIndex KeyIndex
+	// isKeyUsable is whether an export would have succeeded at the last observeSenderKey.
+	isKeyUsable bool
 	// exportedUntil is the ValidUntil of the last exported key, until Observer.SenderKeyChanged has revoked it.
 	exportedUntil clock.Time
 	ring          keyring.Ring

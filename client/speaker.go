@@ -16,18 +16,37 @@ import (
 // senderRetention is how long a device stays a sender after StopSpeaking, since a reply often follows.
 const senderRetention = time.Minute
 
-// ErrNotSpeaking means that Encrypt was called after PrepareToSpeak or StopSpeaking.
+// ErrNotSpeaking means that Encrypt was called after PrepareToSpeak or StopSpeaking, or during an Update to a listener.
 var ErrNotSpeaking = errors.New("the device is not speaking: call StartSpeaking")
 
-// speaker is the part of a Call that turns a listener into a sender and back. call.mutex guards it.
+// speaker is the part of a Call that turns a listener into a sender and back. call.mutex guards it. Only the application's calls
+// change isMuted, and they do so before they wait, so no reply or earlier call can undo a mute.
 type speaker struct {
 	call *Call
-	// isPaused makes Encrypt fail with ErrNotSpeaking.
-	isPaused bool
-	// starterCount counts the running calls of StartSpeaking.
-	starterCount int
+	// isPaused lasts until a StartSpeaking succeeds, and isListening from an Update to a listener until any request to be a sender.
+	isPaused, isListening bool
+	// starterCount counts the running calls of StartSpeaking that began after the last mute. muteCount counts the mutes.
+	starterCount, muteCount int
 	// listenAt is when a paused sender becomes a listener, or zero.
 	listenAt clock.Time
+}
+
+// isMuted reports whether the application's calls forbid sending.
+func (s *speaker) isMuted() bool { return s.starterCount == 0 && (s.isPaused || s.isListening) }
+
+// cancelStarts follows each mute.
+func (s *speaker) cancelStarts() {
+	s.starterCount, s.muteCount = 0, s.muteCount+1
+	s.call.revokeExportedKey()
+}
+
+// requestSenderEntry precedes becomeSender. A device that would not send without it is paused.
+func (s *speaker) requestSenderEntry() {
+	entry := s.call.entry
+	if s.call.update != nil {
+		entry = s.call.update.entry
+	}
+	s.isPaused, s.isListening, s.listenAt = s.isPaused || s.isListening || !entry.IsSender, false, 0
 }
 
 // PrepareToSpeak makes a listener a sender that does not encrypt yet, so that StartSpeaking then needs no wait. It returns
@@ -40,7 +59,7 @@ func (s *speaker) PrepareToSpeak(ctx context.Context) error {
 	if !event.MayDistributeKeys(c.membership.getStageRole()) {
 		return fmt.Errorf("prepare to speak: %w", ErrNoRightToSend)
 	}
-	s.isPaused, s.listenAt = s.isPaused || !c.entry.IsSender && s.starterCount == 0, 0
+	s.requestSenderEntry()
 	if err := s.becomeSender(ctx, event.MayDistributeKeys); err != nil {
 		return fmt.Errorf("prepare to speak: %w", err)
 	}
@@ -49,7 +68,7 @@ func (s *speaker) PrepareToSpeak(ctx context.Context) error {
 
 // StartSpeaking returns once the device may encrypt, and waits for no other member. After PrepareToSpeak, or within a minute of
 // StopSpeaking, that is at once. Otherwise it takes one round trip to the home server, and the first frames can overtake their key:
-// a receiver then needs DecryptOrHold. If ctx ends first, the device may still become a sender.
+// a receiver then needs DecryptOrHold. If it fails, as when ctx ends first, a device that was not speaking stays muted.
 func (s *speaker) StartSpeaking(ctx context.Context) error {
 	c := s.call
 	c.mutex.Lock()
@@ -57,11 +76,18 @@ func (s *speaker) StartSpeaking(ctx context.Context) error {
 	if !event.MaySend(c.membership.getStageRole()) {
 		return fmt.Errorf("start speaking: %w", ErrNoRightToSend)
 	}
-	s.isPaused, s.listenAt = false, 0
+	s.requestSenderEntry()
+	muteCount := s.muteCount
 	s.starterCount++
-	defer func() { s.starterCount-- }()
 	c.advance(c.clock.Now())
-	if err := s.becomeSender(ctx, event.MaySend); err != nil {
+	err := s.becomeSender(ctx, event.MaySend)
+	if muteCount == s.muteCount {
+		s.starterCount--
+		if s.isPaused = s.isPaused && err != nil; s.isMuted() {
+			s.pauseSending()
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("start speaking: %w", err)
 	}
 	return nil
@@ -69,16 +95,16 @@ func (s *speaker) StartSpeaking(ctx context.Context) error {
 
 // StopSpeaking makes Encrypt fail with ErrNotSpeaking until StartSpeaking. The device becomes a listener a minute later.
 func (s *speaker) StopSpeaking() {
-	c := s.call
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := c.clock.Now()
+	s.call.mutex.Lock()
+	defer s.call.mutex.Unlock()
+	s.pauseSending()
+}
+
+func (s *speaker) pauseSending() {
+	now := s.call.clock.Now()
 	s.isPaused, s.listenAt = true, now.Add(senderRetention)
-	c.revokeExportedKey()
-	if c.membership != nil {
-		c.membership.observedIndex = 0 // StartSpeaking reports the key again.
-	}
-	c.advance(now)
+	s.cancelStarts()
+	s.call.advance(now)
 }
 
 // becomeSender sends an Update unless the device is a sender or is becoming one, and waits for membership.canSend.
@@ -93,6 +119,9 @@ func (s *speaker) becomeSender(ctx context.Context, isPermitted func(pb.StageRol
 	})
 	if err = cmp.Or(err, c.endErr); err != nil {
 		return err
+	}
+	if s.isListening {
+		return ErrNotSender // A later Update has asked for a listener.
 	}
 	if c.update == nil && !c.entry.IsSender {
 		c.update = &operation{entry: &pb.Update{IsSender: true, ApplicationData: c.entry.ApplicationData}}

@@ -18,7 +18,8 @@ func (m Member) MaySend() bool { return event.MaySend(m.StageRole) }
 
 // Stage is the device's own role, and the queue of hands.
 type Stage struct {
-	// Role is UNSPECIFIED if the device may send by its power level, or the room has no stage, and while it is Joining.
+	// Role is UNSPECIFIED if the device may send by its power level, or the room has no stage, and before the first join.
+	// It does not change during a rejoin, or when the call ends.
 	Role pb.StageRole
 	// HandPosition counts from 1, and is 0 if the device's hand is not raised. In a large call, the three fields are up to
 	// 4 s old, except for a moderator.
@@ -33,6 +34,8 @@ func (s Stage) MaySend() bool { return event.MaySend(s.Role) }
 // stageHolder is the part of a Call that follows the stage. The call's mutex guards it.
 type stageHolder struct {
 	stageOwner *Call
+	// lastRole is that of the last own roster entry, of any membership.
+	lastRole pb.StageRole
 }
 
 // getStageRole returns the role of the own roster entry. m may be nil.
@@ -51,10 +54,10 @@ func (m *membership) isShownAsSender(entry *pb.Update) bool {
 // applyOwnRole follows a change of the own roster entry.
 func (h *stageHolder) applyOwnRole(role pb.StageRole) {
 	c := h.stageOwner
+	h.lastRole = role
 	if own := c.membership; own.stage.Role != role {
 		if own.stage.Role = role; !event.MaySend(role) {
 			c.revokeExportedKey()
-			own.observedIndex = 0 // The floor reports the key again.
 		}
 	}
 }
@@ -66,10 +69,10 @@ func (h *stageHolder) applyStageState(state *pb.StageState) {
 }
 
 func (h *stageHolder) readStage() Stage {
-	if c := h.stageOwner; c.membership != nil && c.endErr == nil {
+	if c := h.stageOwner; c.membership != nil && c.membership.hasSnapshot && c.endErr == nil {
 		return c.membership.stage
 	}
-	return Stage{}
+	return Stage{Role: h.lastRole}
 }
 
 // GetStage returns the stage now.

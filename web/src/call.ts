@@ -12,6 +12,7 @@ import type { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import { HeldFrames } from "./held-frames.js";
 import { computeSafetyCode, computeSenderCode, type MembershipId } from "./identity.js";
 import { getTrack } from "./keyring/media-key.js";
+import type { Generation } from "./keyring/state.js";
 import type { Lobby } from "./lobby.js";
 import { MemberHistory } from "./member-history.js";
 import type { Membership } from "./membership.js";
@@ -144,7 +145,7 @@ export class Call {
     const parts = lobby?.takeParts();
     this.#session = new Session(device, roomId, entry, parts, listener, previousPublicKey, rejoinContext);
     this.#session.prefersSummary = options.prefersSummary ?? false;
-    this.#speaker = new Speaker(this.#session, device.clock);
+    this.#speaker = new Speaker(this.#session, device.clock, () => this.#publishChanges());
     this.#heldFrames = new HeldFrames(device.clock);
     lobby?.followJoin(this.waitJoined());
   }
@@ -189,10 +190,14 @@ export class Call {
     return this.#room.state;
   }
 
-  /** Returns the same object until the stage changes. The role is "speaker" while joining and once the call has ended. */
+  /**
+   * Returns the same object until the stage changes. The role is "speaker" before the first join, and does not change
+   * during a rejoin or when the call ends.
+   */
   getStage(): Stage {
-    const { stageRole = "speaker", queue = emptyQueue } = this.#getActiveMembership() ?? {};
-    return (this.#stage = updateStage(this.#stage, stageRole, queue));
+    const membership = this.#getActiveMembership();
+    const role = membership?.roster.getMember(membership.id)?.stageRole ?? this.#stage.role;
+    return (this.#stage = updateStage(this.#stage, role, membership?.queue ?? emptyQueue));
   }
 
   /**
@@ -301,9 +306,13 @@ export class Call {
   /**
    * Changes the given fields of the device's entry. If `signal` aborts first, the update may still take effect.
    * A listener becomes a sender once the members have its key, or after 5 s. `startSpeaking` does not wait for that.
+   * With `isSender: false`, a sender stops encrypting at once, even if the update fails.
    */
   async update(options: EntryOptions, signal?: AbortSignal): Promise<Receipt> {
-    return clone(ReceiptSchema, await this.#session.update(copyEntryFields(options)).wait(signal));
+    const changes = copyEntryFields(options);
+    const result = this.#session.update(changes);
+    if (changes.isSender !== undefined) this.#speaker.handleUpdate(changes.isSender);
+    return clone(ReceiptSchema, await result.wait(signal));
   }
 
   /**
@@ -318,16 +327,16 @@ export class Call {
   /**
    * Resolves once the device may encrypt, and waits for no other member. After `prepareToSpeak`, or within a minute of
    * `stopSpeaking`, that is at once. Otherwise it takes one round trip to the home server, and the first frames can
-   * overtake their key: a receiver then needs `decryptOrHold` or `attachReceiver`.
+   * overtake their key: a receiver then needs `decryptOrHold` or `attachReceiver`. If it rejects, as when `signal`
+   * aborts first, a device that was not speaking stays muted.
    */
   async startSpeaking(signal?: AbortSignal): Promise<void> {
-    return this.#speaker.start().wait(signal);
+    return this.#speaker.start(signal);
   }
 
   /** Makes encryption fail with "not-speaking" until `startSpeaking`. The device becomes a listener a minute later. */
   stopSpeaking(): void {
     this.#speaker.stop();
-    this.#publishChanges();
   }
 
   /**
@@ -389,7 +398,7 @@ export class Call {
     const membership = this.#getSendingMembership();
     const now = this.#device.clock.getTime();
     const { generation, firstCounter } = membership.ring.sender.reserveCounters(now, track, reservedCounterCount);
-    return { ...(await exportKey(membership.id, generation.key, generation.validUntil - now)), firstCounter };
+    return { ...(await this.#exportGeneration(membership, generation)), firstCounter };
   }
 
   /**
@@ -402,25 +411,24 @@ export class Call {
     const { generation } = membership.ring.sender.reserveCounters(now, 0, 0n);
     const previousValidUntil = generation.validUntil;
     membership.ring.sender.limitSteps(now, stepCount);
-    const { key, validUntil } = generation;
-    if (validUntil < previousValidUntil) membership.schedulePoll(0);
-    if (now >= validUntil) throw new FrameError("muted");
-    return exportKey(membership.id, key, validUntil - now);
+    if (generation.validUntil < previousValidUntil) membership.schedulePoll(0);
+    return this.#exportGeneration(membership, generation);
   }
 
   /** Returns the keys that the device holds of one sender, or of all. */
-  exportReceiverKeys(sender?: MembershipId): Promise<ExportedKey[]> {
-    const now = this.#device.clock.getTime();
-    const peers = this.#session.membership?.ring.receiver.listSenders(sender) ?? [];
-    return Promise.all(
-      peers.flatMap((peer) => {
-        const until = peer.checkDecryption(now);
-        if (typeof until !== "number") return [];
-        return peer.keys.generations.map(({ key, expiresAt }) =>
-          exportKey(peer.id, key, Math.min(expiresAt, until) - now),
-        );
-      }),
+  async exportReceiverKeys(sender?: MembershipId): Promise<ExportedKey[]> {
+    const { membership } = this.#session;
+    const held = (membership?.ring.receiver.listSenders(sender) ?? []).flatMap((peer) =>
+      peer.keys.generations.map((generation) => ({ peer, generation, key: generation.key })),
     );
+    const derived = await Promise.all(held.map(async (entry) => ({ ...entry, secret: await entry.key.secret })));
+    // A later export, which may have no key to wait for, must not be followed by a right that has ended meanwhile.
+    const now = this.#device.clock.getTime();
+    return derived.flatMap(({ peer, generation, key, secret }) => {
+      const until = peer.checkDecryption(now);
+      if (typeof until !== "number" || membership !== this.#session.membership) return [];
+      return exportKey(peer.id, key.index, secret, Math.min(generation.expiresAt, until) - now);
+    });
   }
 
   /**
@@ -482,9 +490,18 @@ export class Call {
     return membership;
   }
 
+  /** Judges the right to send and the validity after the derivation, since a later export may have failed meanwhile. */
+  async #exportGeneration(membership: Membership, generation: Generation): Promise<ExportedKey> {
+    const { key } = generation;
+    const secret = await key.secret;
+    const validFor = generation.validUntil - this.#device.clock.getTime();
+    if (membership !== this.#getSendingMembership() || validFor <= 0) throw new FrameError("muted");
+    return exportKey(membership.id, key.index, secret, validFor);
+  }
+
   #findSendRefusal(membership: Membership): FrameErrorCode | undefined {
     if (!maySend(membership.stageRole)) return "not-permitted";
-    if (this.#speaker.isPaused && (membership.canSend || this.#session.isSender)) return "not-speaking";
+    if (this.#speaker.isMuted && (membership.canSend || this.#session.isSender)) return "not-speaking";
     return membership.canSend ? undefined : "not-sender";
   }
 
@@ -512,7 +529,7 @@ export class Call {
 
     const membership = this.#getActiveMembership();
     const current =
-      membership?.canSend && stage.maySend && !this.#speaker.isPaused ? membership.ring.sender.current : undefined;
+      membership?.canSend && stage.maySend && !this.#speaker.isMuted ? membership.ring.sender.current : undefined;
     const key = current ? `${current.key.index.toString()} ${current.validUntil}` : "";
     if (key !== this.#publishedKey) this.#events.emit("senderKey", undefined);
     this.#publishedKey = key;

@@ -42,10 +42,10 @@ export function parseFrameHeader(data: Uint8Array): FrameHeader {
 }
 
 /** `validFor` is in microseconds from now. */
-export async function exportKey(sender: MembershipId, key: MediaKey, validFor: number): Promise<ExportedKey> {
+export function exportKey(sender: MembershipId, index: KeyIndex, secret: Bytes, validFor: number): ExportedKey {
   const validForMs = Math.floor(validFor / 1_000);
   const validUntilMs = Date.now() + validForMs;
-  return { sender, index: key.index, validUntilMs, validForMs, secret: (await key.secret).slice() };
+  return { sender, index, validUntilMs, validForMs, secret: secret.slice() };
 }
 
 /** Returns a function that says whether `key`, which has just been received, is still valid. */

@@ -7,10 +7,17 @@ import { mayDistributeKeys, maySend } from "./stage.js";
 /** How long a device stays a sender after it has stopped speaking, since a reply often follows. */
 const senderRetention = 60 * second;
 
-/** Turns a listener into a sender and back. */
+/**
+ * Turns a listener into a sender and back. Only the application's calls change `isMuted`, and they do so before they
+ * wait, so no reply or earlier call can undo a mute.
+ */
 export class Speaker {
-  /** Makes encryption fail with "not-speaking". */
-  isPaused = false;
+  /** Lasts until a `start` succeeds. */
+  #isPaused = false;
+  /** Lasts from an update to a listener until any request to be a sender. */
+  #isListening = false;
+  /** The running calls of `start` that began after the last mute. */
+  readonly #starts = new Set<object>();
   /** Exists while a caller waits for the device to be a sender that may encrypt. */
   #readiness: Deferred<void> | undefined;
   /** The update that `#readiness` waits for, until it has settled. */
@@ -20,28 +27,49 @@ export class Speaker {
   constructor(
     private readonly session: Session,
     clock: Clock,
+    private readonly onChange: () => void,
   ) {
     this.#retentionTimer = new Timer(clock, () => session.willBeSender && session.update({ isSender: false }));
   }
 
+  /** Whether the application's calls forbid sending. */
+  get isMuted(): boolean {
+    return this.#starts.size === 0 && (this.#isPaused || this.#isListening);
+  }
+
   prepare(): Deferred<void> {
     if (!this.#isPermitted(false)) throw new FrameError("not-permitted");
-    this.isPaused ||= !this.session.willBeSender;
     return this.#becomeSender();
   }
 
-  start(): Deferred<void> {
+  async start(signal: AbortSignal | undefined): Promise<void> {
     if (!this.#isPermitted(true)) throw new FrameError("not-permitted");
+    signal?.throwIfAborted();
     const readiness = this.#becomeSender();
-    this.isPaused = false;
+    const start = {};
+    this.#starts.add(start);
     this.session.skipsFirstKeyWait = this.#readiness !== undefined;
     this.session.membership?.poll();
-    return readiness;
+    try {
+      await readiness.wait(signal);
+      if (this.#starts.has(start)) this.#isPaused = false;
+    } finally {
+      if (this.#starts.delete(start) && this.isMuted) this.stop();
+    }
   }
 
   stop(): void {
-    this.isPaused = true;
+    this.#isPaused = true;
+    this.#starts.clear();
     if (this.session.stage === "active") this.#retentionTimer.start(senderRetention);
+    this.onChange();
+  }
+
+  /** Follows each update in which the application states `isSender`. */
+  handleUpdate(isSender: boolean): void {
+    this.#isListening = !isSender;
+    if (!isSender) this.#starts.clear();
+    this.onChange();
   }
 
   /** Must follow every change of the session. */
@@ -67,6 +95,9 @@ export class Speaker {
     const { session } = this;
     if (session.stage !== "active") throw new Error("the call has ended");
     this.#retentionTimer.stop();
+    // A device that would not send without this request is paused.
+    this.#isPaused ||= this.#isListening || !session.willBeSender;
+    this.#isListening = false;
     const readiness = (this.#readiness ??= new Deferred());
     if (!session.willBeSender) {
       const update = (this.#update = session.update({ isSender: true }));

@@ -38,3 +38,8 @@
 - [Behind a load balancer, API clients stayed on a cut-off node](web-services-stay-on-unready-node.md)
 - [One slow snapshot disabled the TypeScript SDK's failover](web-slow-snapshot-delays-failover.md)
 - [The WebRTC worker kept its keys after a hang-up and close](worker-keys-after-close.md)
+- [An earlier or failed call undid a mute](earlier-call-undoes-a-mute.md)
+- [An exported key overtook a mute](export-overtakes-a-mute.md)
+- [The guide's stage example unmuted a speaker](stage-example-unmutes-a-speaker.md)
+- [`Close` during a move crashed a Go application](close-during-a-move-panics.md)
+- [An engine with an exported key stayed silent after a short outage](exported-key-stays-muted.md)

@@ -1,0 +1,145 @@
+// Only the application's latest call turns sending on, against a scripted server in virtual time.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import fc from "fast-check";
+import { StageRole } from "../../src/generated/rollcall/v1/event_pb.js";
+import { type Call, LeaveReason } from "../../src/index.js";
+import { joinListener } from "../support/scripted-listener.js";
+import { waitUntil } from "../support/wait.js";
+
+const plaintext = Uint8Array.of(1);
+const ignoreError = () => undefined;
+
+function canEncrypt(call: Call): Promise<boolean> {
+  return call.encrypt(plaintext).then(Boolean, () => false);
+}
+
+/** The device is alone in its call, so its first key waits for nobody. */
+async function joinStage() {
+  const joined = await joinListener();
+  const { call, clock, socket, own, getStamp } = joined;
+  const entry = { ...own, isSender: false, stageRole: StageRole.UNSPECIFIED };
+  const changeEntry = async (changes: Partial<typeof entry>) => {
+    const confirmations = [{ confirmedAtUs: BigInt(clock.now) }];
+    const value = { members: [{ ...Object.assign(entry, changes) }], confirmations };
+    socket.deliverFrame({ stamp: getStamp(), messages: [{ body: { case: "delta", value } }] });
+    await waitUntil("the own entry's change", 5_000, () => {
+      const listed = call.getMember(call.getMembershipId() ?? "");
+      return listed?.isSender === entry.isSender && listed.stageRole === roleNames[entry.stageRole];
+    });
+    await clock.advance(0);
+  };
+  let answeredCount = 0;
+  /** Returns whether there was an unanswered Update. */
+  const answerUpdate = async () => {
+    const { body, requestId = 0 } = socket.listMessages("update")[answeredCount] ?? {};
+    if (body?.case !== "update") return false;
+    answeredCount++;
+    await changeEntry({ isSender: body.value.isSender });
+    socket.deliver({ case: "reply", value: { requestId, result: { case: "receipt", value: {} } } });
+    await clock.advance(0);
+    return true;
+  };
+  return { ...joined, changeEntry, answerUpdate };
+}
+
+const roleNames: Record<number, string> = {
+  [StageRole.UNSPECIFIED]: "speaker",
+  [StageRole.FLOOR]: "floor",
+  [StageRole.SILENCED]: "silenced",
+};
+
+test("no order of calls, aborts, replies and roles lets a muted device encrypt", async () => {
+  const names = [
+    "start",
+    "abort",
+    "stop",
+    "prepare",
+    "send",
+    "listen",
+    "answer",
+    "answer",
+    "silence",
+    "floor",
+  ] as const;
+  const property = fc.asyncProperty(fc.array(fc.constantFrom(...names), { minLength: 20 }), async (actions) => {
+    const { call, clock, changeEntry, answerUpdate } = await joinStage();
+    // An unmute counts from its call, unless it fails or a mute follows. An update does not undo stopSpeaking.
+    const unmutes = new Set<number>();
+    let [isStopped, controller] = [false, new AbortController()];
+    for (const [index, action] of actions.entries()) {
+      if (action === "start" || (action === "send" && !isStopped)) unmutes.add(index);
+      if (action === "stop" || action === "listen") unmutes.clear();
+      if (action === "start" || action === "stop") isStopped = action === "stop";
+      await {
+        start: () => void call.startSpeaking(controller.signal).catch(() => unmutes.delete(index)),
+        abort: () => (controller.abort(), (controller = new AbortController())),
+        stop: () => call.stopSpeaking(),
+        prepare: () => void call.prepareToSpeak().catch(ignoreError),
+        send: () => void call.update({ isSender: true }).catch(ignoreError),
+        listen: () => void call.update({ isSender: false }).catch(ignoreError),
+        answer: answerUpdate,
+        silence: () => changeEntry({ stageRole: StageRole.SILENCED }),
+        floor: () => changeEntry({ stageRole: StageRole.FLOOR }),
+      }[action]();
+      await clock.advance(0);
+      if (unmutes.size === 0) assert.equal(await canEncrypt(call), false, `after action ${index}`);
+    }
+    await changeEntry({ stageRole: StageRole.FLOOR });
+    const started = call.startSpeaking();
+    while (await answerUpdate());
+    await started;
+    await call.encrypt(plaintext);
+    call.close();
+  });
+  await fc.assert(property, { seed: 1, numRuns: 40 });
+});
+
+for (const [name, mute] of Object.entries<(call: Call) => unknown>({
+  stopSpeaking: (call) => call.stopSpeaking(),
+  "an update to a listener": (call) => call.update({ isSender: false }).catch(ignoreError),
+  leave: (call) => call.leave().catch(ignoreError),
+})) {
+  test(`an export or a frame that ${name} overtakes fails`, async () => {
+    const { call, answerUpdate } = await joinStage();
+    await Promise.all([call.startSpeaking(), answerUpdate()]);
+    await call.exportSenderKey();
+    const results = Promise.allSettled([call.exportSenderKey(), call.encrypt(plaintext)]);
+    mute(call);
+    assert.deepEqual(
+      (await results).map(({ status }) => status),
+      ["rejected", "rejected"],
+    );
+    call.close();
+  });
+}
+
+test("the guide's stage example unmutes at the floor, and not when the queue changes", async () => {
+  const guide = readFileSync(new URL("../../../docs/developer-guide.md", import.meta.url), "utf8");
+  const example =
+    /```ts\nawait call.raiseHand\(\);\n(.*?)```/s.exec(guide)?.[1] ?? assert.fail("the example is missing");
+  const { call, clock, socket, changeEntry, answerUpdate } = await joinStage();
+  // eslint-disable-next-line @typescript-eslint/no-implied-eval -- It runs the guide's text.
+  (new Function("call", "showError", example) as (...values: unknown[]) => void)(call, assert.ifError);
+  await changeEntry({ stageRole: StageRole.FLOOR });
+  await answerUpdate();
+  assert.equal(await canEncrypt(call), true);
+  call.stopSpeaking();
+  socket.deliver({ case: "stageState", value: { handCount: 1, queueVersion: 1 } });
+  await waitUntil("the hand", 5_000, () => call.getStage().handCount === 1);
+  await clock.advance(0);
+  assert.equal(await canEncrypt(call), false);
+  call.close();
+});
+
+test("the role does not change during a rejoin or at the end", async () => {
+  const { call, socket, publicKey, changeEntry } = await joinStage();
+  await changeEntry({ stageRole: StageRole.SILENCED });
+  socket.deliver({ case: "membershipEnded", value: { reason: LeaveReason.LEASE_EXPIRED, publicKey } });
+  await waitUntil("the rejoin", 5_000, () => socket.listMessages("join").length === 2);
+  assert.equal(call.getStage().role, "silenced");
+  call.close();
+  assert.equal(call.getStage().role, "silenced");
+});
