@@ -30,7 +30,7 @@ type LobbyOptions struct {
 	Observer *Observer
 }
 
-// Preview is what a Lobby may see of its room's call. It is up to 2 s old while Err is nil.
+// Preview is what a Lobby may see of its room's call. It is renewed every 2 s, and has an Err once an answer is 2 s overdue.
 type Preview struct {
 	// IsKnown is false while the home server has no roster, because it cannot enter the room without its user.
 	IsKnown     bool
@@ -43,7 +43,8 @@ type Preview struct {
 	HasRecorder bool
 	// IsClosed is set if join_call_level would refuse the user now, and ForbidsSending if the stage would not let it send. Both need IsKnown.
 	IsClosed, ForbidsSending bool
-	// Err is the last refusal, as a *ServerError. The lobby asks again if that is retryable. Join works in either case, and is decided by itself.
+	// Err is the last refusal, as a *ServerError, the lack of an answer, or what has ended the lobby. It asks again unless a refusal is
+	// not retryable. Join works in any case, and is decided by itself.
 	Err error
 }
 
@@ -77,8 +78,11 @@ func (c *Client) ensureLobby() *Lobby {
 func (l *Lobby) GetPreview() Preview {
 	l.call.mutex.Lock()
 	defer l.call.mutex.Unlock()
-	if !l.call.lobby.isOpen() {
+	if l.call.lobby == nil || l.call.roomID != "" {
 		return Preview{}
+	}
+	if l.call.endErr != nil {
+		return Preview{Err: l.call.endErr}
 	}
 	return l.call.lobby.getPreview()
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -19,11 +20,15 @@ import (
 const (
 	// lobbyRequestTimeout exceeds the server's waits for a room. A request gets no answer if the leader is lost.
 	lobbyRequestTimeout = 10 * time.Second
+	// previewLifetime is the time after an answer from which the next one is overdue.
+	previewLifetime = 2 * limits.LobbyInterval
 	// agreementPartSize is the number of agreements between two acquisitions of the call's mutex.
 	agreementPartSize = 64
 	// draftHandle stands for the own membership, which has no handle before its snapshot.
 	draftHandle = math.MaxUint32
 )
+
+var errPreviewOutdated = errors.New("the preview is out of date, because the server does not answer")
 
 // lobbyRoom is what a Lobby knows of its room, until the first snapshot of the call that takes it. The call's mutex guards it.
 type lobbyRoom struct {
@@ -39,10 +44,10 @@ type lobbyRoom struct {
 	err error
 
 	// roster is the last answer without its lists, or nil. members and confirmations are their present state.
-	roster        *pb.LobbyRoster
-	members       map[uint32]*pb.Member
-	confirmations []keyring.Confirmation
-	writtenAt     clock.Time
+	roster                *pb.LobbyRoster
+	members               map[uint32]*pb.Member
+	confirmations         []keyring.Confirmation
+	writtenAt, answeredAt clock.Time
 
 	// privateKey goes to one membership, which sets isKeyTaken.
 	privateKey [32]byte
@@ -133,6 +138,7 @@ func (l *lobbyRoom) applyRoster(roster *pb.LobbyRoster, now clock.Time, dating c
 		l.confirmations = append(l.confirmations, keyring.Confirmation{Origin: confirmation.Origin, ConfirmedAt: dating.ConvertTime(clock.Time(confirmation.ConfirmedAtUs))})
 	}
 	roster.Members, roster.RemovedHandles, roster.Confirmations = nil, nil, nil
+	l.answeredAt = now
 	l.roster, l.err, l.requestID, l.nextRequestAt = roster, nil, 0, now.Add(limits.LobbyInterval)
 	if !l.isAgreeing && len(l.unagreedHandles) > 0 {
 		l.isAgreeing = true
@@ -238,6 +244,9 @@ func (l *lobbyRoom) finish(now clock.Time, replicaID uint64) {
 
 func (l *lobbyRoom) getPreview() Preview {
 	preview := Preview{IsKnown: l.roster.GetIsKnown(), MemberCount: int(l.roster.GetMemberCount()), HasNames: l.roster.GetHasNames(), Err: l.err}
+	if l.err == nil && l.roster != nil && l.call.clock.Now().Sub(l.answeredAt) > previewLifetime {
+		preview.Err = errPreviewOutdated
+	}
 	preview.IsClosed, preview.ForbidsSending = l.roster.GetIsClosed(), l.roster.GetForbidsSending()
 	for _, member := range l.members {
 		preview.HasRecorder = preview.HasRecorder || member.Kind == pb.MemberKind_MEMBER_KIND_RECORDER

@@ -38,3 +38,26 @@ func TestLobbyJoinsOnlyWithAValidToken(t *testing.T) {
 		}
 	})
 }
+
+func TestPreviewHasAnErrorWhileItIsNotRenewed(t *testing.T) {
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		f.joinSender(0, "alice")
+		dialer, options := &stallingDialer{host: f.network.GetHost("bob")}, f.newOptions(0, "bob")
+		defer dialer.isStalled.Store(false)
+		options.Dial = dialer.dial
+		options.Token = client.NewStaticToken(requireValue(auth.IssueToken(f.Servers[0].Secrets, f.Servers[0].FormatUserID("bob"), time.Now().Add(time.Minute))))
+		lobby := requireValue(requireValue(client.New(options)).OpenLobby(f.roomID, client.LobbyOptions{}))
+		defer lobby.Close()
+		for _, isStalled := range []bool{false, true, false} {
+			dialer.isStalled.Store(isStalled)
+			time.Sleep(5 * time.Second)
+			if preview := lobby.GetPreview(); (preview.Err != nil) != isStalled {
+				t.Errorf("isStalled is %t, and the preview is %+v", isStalled, preview)
+			}
+		}
+		time.Sleep(auth.ExpiryLeeway + time.Minute)
+		if preview := lobby.GetPreview(); preview.Err == nil {
+			t.Errorf("the preview is %+v after the token's expiry, expected an error", preview)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/rollcall/rollcall/internal/limits"
@@ -24,6 +25,11 @@ func ValidateRosterQuery(query *pb.RosterQuery) error {
 
 // MatchesSearch reports whether a member's userID or name matches RosterQuery.search.
 func MatchesSearch(userID, name, search string) bool {
-	search = strings.ToLower(search)
-	return strings.Contains(strings.ToLower(userID), search) || strings.Contains(strings.ToLower(name), search)
+	search = foldCase(search)
+	return strings.Contains(foldCase(userID), search) || strings.Contains(foldCase(name), search)
+}
+
+// foldCase maps each code point by itself, and through upper case, so that both sigmas are equal, as are all four forms of i.
+func foldCase(text string) string {
+	return strings.Map(func(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }, text)
 }

@@ -19,6 +19,8 @@ import { smallCallSize } from "./keyring/policy.js";
 import type { Device } from "./session.js";
 
 const requestInterval = 2 * second;
+/** The time after an answer from which the next one is overdue. */
+const previewLifetime = 2 * requestInterval;
 /** Exceeds the server's waits for a room. A request gets no answer if the leader is lost. */
 const requestTimeout = 10 * second;
 /** Counts for all lobbies, since one can replace another on a connection. That numbers its other requests from 1. */
@@ -27,7 +29,7 @@ let lastRequestId = 2 ** 31;
 const draftHandle = 2 ** 32 - 1;
 const maxCallSize = 24_000;
 
-/** What a lobby may see of its room's call. It is up to 2 s old while `error` is undefined. */
+/** What a lobby may see of its room's call. It is renewed every 2 s, and has an `error` once an answer is 2 s overdue. */
 export interface Preview {
   /** False while the home server has no roster, because it cannot enter the room without its user. */
   readonly isKnown: boolean;
@@ -44,7 +46,10 @@ export interface Preview {
   readonly isClosed: boolean;
   /** Whether the room's stage would let the user send. */
   readonly maySend: boolean;
-  /** The last refusal. The lobby asks again if it is retryable. A join works in either case, and is decided by itself. */
+  /**
+   * The last refusal, the lack of an answer, or what has ended the lobby. It asks again unless a refusal is not
+   * retryable. A join works in any case, and is decided by itself.
+   */
   readonly error: Error | undefined;
 }
 
@@ -83,6 +88,7 @@ export class LobbyRoom {
   #joinCount = 0;
   #draft: Draft | undefined;
   readonly #timer: Timer;
+  readonly #expiryTimer: Timer;
   readonly #queue = new TaskQueue((error) => this.#fail(convertToError(error)));
 
   constructor(
@@ -92,6 +98,11 @@ export class LobbyRoom {
     private readonly onChange: () => void,
   ) {
     this.#timer = new Timer(device.clock, () => this.#sendRequest());
+    this.#expiryTimer = new Timer(device.clock, () => {
+      if (this.#error) return;
+      this.#error = new Error("the preview is out of date, because the server does not answer");
+      this.onChange();
+    });
   }
 
   getPreview(): Preview {
@@ -119,6 +130,7 @@ export class LobbyRoom {
   /** Ends the requests. The agreements that have started go on. */
   stop(): void {
     this.#isStopped = true;
+    this.#expiryTimer.stop();
     this.#timer.stop();
     this.prepared.reject(new Error("the lobby has ended, or a join has taken it"));
   }
@@ -193,6 +205,7 @@ export class LobbyRoom {
     this.#roster = { ...roster, writtenAt, convertTime };
     this.#error = undefined;
     this.#timer.start(requestInterval);
+    this.#expiryTimer.start(previewLifetime);
     void queue.waitUntilIdle().then(() => this.prepared.resolve(this.getPreview()));
     this.onChange();
   }

@@ -17,6 +17,8 @@ export class Lobby {
   readonly #connected = new Deferred<string>();
   readonly #events = new Emitter<{ preview: Preview }>();
   #room: LobbyRoom | undefined;
+  /** It has the cause if anything but `close` or a join has ended the lobby. */
+  #previewWithoutRoom = emptyPreview;
   /** The connection of the last Welcome. */
   #welcomedConnection: Connection | undefined;
 
@@ -29,7 +31,7 @@ export class Lobby {
       handleConnection: () => undefined,
       handleFrame: (connection, frame, dates) => this.#handleFrame(connection, frame, dates),
       handleStatus: () => undefined,
-      handleSignOut: (error) => this.#end(error),
+      handleSignOut: (error) => this.#fail(error),
     });
     // A failure is reported by the join.
     device.getIdentityKey().catch(() => undefined);
@@ -47,7 +49,7 @@ export class Lobby {
 
   /** It is empty before the first answer, without `Client.openLobby`, and after the join. */
   getPreview(): Preview {
-    return this.#room?.getPreview() ?? emptyPreview;
+    return this.#room?.getPreview() ?? this.#previewWithoutRoom;
   }
 
   /**
@@ -61,7 +63,7 @@ export class Lobby {
     return room.prepared.wait(signal);
   }
 
-  /** Adds a listener for each answer or refusal, and returns a function that removes it. */
+  /** Adds a listener for each answer or error, and returns a function that removes it. */
   on(name: "preview", listener: (preview: Preview) => void): () => void {
     return this.#events.on(name, listener);
   }
@@ -115,8 +117,13 @@ export class Lobby {
         }
       }
     } catch (error) {
-      this.#end(convertToError(error));
+      this.#fail(convertToError(error));
     }
+  }
+
+  #fail(error: Error): void {
+    if (this.#room) this.#events.emit("preview", (this.#previewWithoutRoom = { ...emptyPreview, error }));
+    this.#end(error);
   }
 
   #end(cause: Error): void {

@@ -112,17 +112,31 @@ export class RosterQueries {
   }
 }
 
-const compareTexts = (left: string, right: string): number => Number(left > right) - Number(left < right);
+/** Orders by code points, and so by UTF-8 bytes as the server does. The operator < orders by UTF-16 units. */
+function compareTexts(left: string, right: string): number {
+  let index = 0;
+  while (index < left.length && left[index] === right[index]) index++;
+  return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
+}
+
+/** Equals `foldCase` of the server, which maps each code point to exactly one. */
+function foldCase(text: string): string {
+  const foldCharacter = (character: string) => {
+    const [upper = character, ...rest] = Array.from(character.toUpperCase());
+    return Array.from((rest.length > 0 ? character : upper).toLowerCase())[0] ?? character;
+  };
+  return text.replace(/[A-Z\P{ASCII}]/gu, foldCharacter);
+}
 
 function compareNames(left: NonNullable<RosterQuery["after"]>, right: NonNullable<RosterQuery["after"]>): number {
   return compareTexts(left.userId, right.userId) || compareTexts(left.deviceId, right.deviceId);
 }
 
-function selectPage(members: Member[], search: string, after: RosterQuery["after"], limit: number): RosterPage {
-  const text = search.toLowerCase();
+export function selectPage(members: Member[], search: string, after: RosterQuery["after"], limit: number): RosterPage {
+  const text = foldCase(search);
   const selected = members.filter(
     (member) =>
-      [member.userId, member.name].some((field) => field.toLowerCase().includes(text)) &&
+      [member.userId, member.name].some((field) => foldCase(field).includes(text)) &&
       (!after || compareNames(member, after) > 0),
   );
   return { members: selected.sort(compareNames).slice(0, limit), hasMore: selected.length > limit };

@@ -6,8 +6,17 @@ import {
   type MessageInitShape,
   toBinary,
 } from "@bufbuild/protobuf";
-import { type CallOptions, type Client, createClient, type Interceptor, type Transport } from "@connectrpc/connect";
+import {
+  Code,
+  ConnectError,
+  type CallOptions,
+  type Client,
+  createClient,
+  type Interceptor,
+  type Transport,
+} from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
+import { SignedOutError } from "./errors.js";
 import { createFailoverFetch, placeholderUrl } from "./failover-fetch.js";
 import { AdminService } from "./generated/rollcall/v1/admin_service_pb.js";
 import { GuestService } from "./generated/rollcall/v1/guest_service_pb.js";
@@ -45,7 +54,10 @@ export interface Services {
 export function createServices(options: ServerOptions): Services {
   const { token } = options;
   const addToken: Interceptor = (next) => async (request) => {
-    request.header.set("Authorization", await getAuthorization({ token }));
+    const value = await getToken({ token }).catch((cause: unknown) => {
+      throw ConnectError.from(cause, cause instanceof SignedOutError ? Code.Unknown : Code.Unavailable);
+    });
+    request.header.set("Authorization", await getAuthorization({ token: value }));
     return next(request);
   };
   const urls = new ServerUrls(options.serverUrl, options.fallbackUrls);

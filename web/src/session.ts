@@ -40,6 +40,15 @@ const maxTokenRefusalGap = 5 * second;
 const maxQueuedFrameCount = 8_192;
 const maxQueuedKeyCount = 200_000;
 
+let lastDecision = { wallTimeMs: 0, count: 0 };
+
+/** Returns the wall time in microseconds. The clock has only milliseconds, so the rest orders this page's joins. */
+function takeDecisionTime(): bigint {
+  const wallTimeMs = Date.now();
+  lastDecision = { wallTimeMs, count: wallTimeMs === lastDecision.wallTimeMs ? lastDecision.count + 1 : 0 };
+  return BigInt(Math.floor(wallTimeMs * millisecond) + lastDecision.count);
+}
+
 /** The part of a roster entry that its device chooses. */
 export interface Entry {
   readonly isSender: boolean;
@@ -131,7 +140,7 @@ export class Session implements TransportListener {
   readonly #startedAt: number;
   /** `#startedAt` in active time, which no step of the wall clock advances. */
   readonly #startedAtActiveTime: number;
-  readonly #decidedAtUs = BigInt(Math.floor(Date.now() * millisecond));
+  readonly #decidedAtUs = takeDecisionTime();
   readonly #joinEpoch: Promise<JoinEpoch>;
   /** The server's last refusal of a token since it last accepted one, and how long it has been refusing them. */
   #tokenRefusal: { readonly refusedAt: number; readonly duration: number } | undefined;

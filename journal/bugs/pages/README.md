@@ -20,3 +20,4 @@
 - [Withdraw ejected a participant](page-withdraw-ejects-participant.md)
 - [In Chromium, video resumed 2.5 s late after its sender had been a listener](video-resumes-without-a-key-frame.md)
 - [The page's policy blocked the probes of other nodes](web-known-page-csp-failover.md)
+- [A page that waited for a closed call never joined](waiting-page-never-joins.md)

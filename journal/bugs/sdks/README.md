@@ -43,3 +43,6 @@
 - [The guide's stage example unmuted a speaker](stage-example-unmutes-a-speaker.md)
 - [`Close` during a move crashed a Go application](close-during-a-move-panics.md)
 - [An engine with an exported key stayed silent after a short outage](exported-key-stays-muted.md)
+- [A lobby without a connection presented its old preview as current](stale-lobby-preview.md)
+- [Of two joins in one millisecond, the earlier could replace the later](joins-in-one-millisecond.md)
+- [A roster search missed Greek and Turkish names](roster-search-depends-on-case.md)

@@ -7,6 +7,7 @@ import { checkLayout, findButton, findMember, waitForStatus } from "../support/b
 import {
   confirmAction,
   findRow,
+  getRoomId,
   phone,
   pressVisible,
   shareGuestLink,
@@ -14,7 +15,7 @@ import {
   timeoutMs,
 } from "../support/hall.js";
 
-const { createVisitors } = await startHallSuite();
+const { cluster, createVisitors } = await startHallSuite();
 
 /** Changes the expiry of the guest token that the browser has stored. */
 function setRemainingGuestLifetime(page: Page, lifetimeMs: number): Promise<void> {
@@ -35,6 +36,17 @@ test("a guest who reloads in the waiting room still joins when admitted", async 
   await waitForStatus(ana, "Waiting", timeoutMs);
   await pressVisible(findRow(chair, "Waiting room", "Ana"), "Admit");
   await waitForStatus(ana, "Listening", timeoutMs);
+});
+
+test("a guest who waits for the opening knocks again after a rehearsal has ended its admission", async (context) => {
+  const visitors = createVisitors(context);
+  const chair = await visitors.createHall("Harbour");
+  const link = await shareGuestLink(chair);
+  const ana = await visitors.enterAsGuest(link, "Ana");
+  await pressVisible(findRow(chair, "Waiting room", "Ana"), "Admit");
+  await waitForStatus(ana, "Not open yet", timeoutMs);
+  await cluster.runRollcall(0, "room", "end", getRoomId(link), "--close", "--as=alice");
+  await waitForStatus(ana, "Waiting", timeoutMs);
 });
 
 test("a token that could expire during the meeting is replaced, unless its guest has just attended", async (context) => {

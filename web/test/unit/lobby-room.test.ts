@@ -63,3 +63,16 @@ test("a lobby lists a call of the greatest size", async () => {
   assert.equal((await room.prepared.promise).isKnown, true);
   room.stop();
 });
+
+test("a preview has an error while its next answer is overdue", async () => {
+  const { room, clock, answerRequest } = openRoom();
+  answerRequest(1n, { isComplete: true });
+  await room.prepared.promise;
+  await clock.advance(3_900_000);
+  assert.equal(room.getPreview().error, undefined);
+  await clock.advance(100_000);
+  assert.match(String(room.getPreview().error), /out of date/);
+  answerRequest(2n, {});
+  await waitUntil("a current preview", 5_000, () => !room.getPreview().error);
+  room.stop();
+});

@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Code } from "@connectrpc/connect";
-import { createServices } from "../../src/index.js";
+import { createServices, SignedOutError, watchKnocks } from "../../src/index.js";
 
 type Handler = (response: ServerResponse) => void;
 
@@ -296,4 +296,12 @@ test("fails a write on a hung node, and does not repeat it", async (context) => 
   });
   await assert.rejects(rooms.banUser({}, { timeoutMs: 7_000 }), { code: Code.Unavailable });
   assert.equal(postCount, 0);
+});
+
+test("a failure of the token function is retried, and a sign-out is not", async (context) => {
+  const failures = [new TypeError("Failed to fetch"), new SignedOutError()];
+  const token = () => Promise.reject(failures.shift() ?? new Error("the request was repeated after the sign-out"));
+  const services = createServices({ serverUrl: await startRpcNode(context, answer), token });
+  const signal = AbortSignal.timeout(30_000);
+  await assert.rejects(watchKnocks(services, "!room:a", { signal }).next(), /the user is signed out/);
 });

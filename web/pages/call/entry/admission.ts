@@ -69,7 +69,10 @@ export class AdmissionWait {
     const lobby = this.client.openLobby(this.room.roomId);
     signal.addEventListener("abort", () => lobby.close());
     return new Promise((resolve, reject) => {
-      lobby.on("preview", ({ isKnown, isClosed }) => isKnown && !isClosed && resolve());
+      // The lobby asks no more after a final refusal, so the next join says what to do about it.
+      lobby.on("preview", ({ isKnown, isClosed, error }) => {
+        if ((isKnown && !isClosed) || (error instanceof ServerError && !error.isRetryable)) resolve();
+      });
       lobby.waitConnected(signal).catch(reject);
     });
   }
