@@ -170,16 +170,22 @@ func TestEnteringServerHasTheStageOfAStoppedServer(t *testing.T) {
 	}
 }
 
-// serverC never hears serverA, and is still fetching its history from serverB.
+// serverA runs too briefly for a relayed link with serverC, which is still fetching its history from serverB.
 func TestSilenceOvertakesTheFetchOfItsStream(t *testing.T) {
 	simulateRestrictions(t, 3, func(f guestFixture) {
 		heckler := f.join(serverB, "heckler")
-		f.join(serverA, creatorName).padHistory(paddingCount)
+		f.join(serverA, creatorName).padHistory(2 * paddingCount)
 		f.degradeLinks(serverC, thinLink)
 		f.Network.Cut(f.Servers[serverA].Name, f.Servers[serverC].Name)
+		f.Servers[serverA].Crash()
 		newcomer := f.join(serverC, "newcomer")
 		time.Sleep(3 * time.Second)
-		f.requireNoError(f.setSilenced(f.chair, heckler.client.GetUserID(), true))
+		f.requireNoError(errors.Join(f.Servers[serverA].Start(), f.Servers[serverA].WaitUntilReady(limits.ConvergenceTimeout)))
+		var request sync.WaitGroup
+		defer request.Wait()
+		request.Go(func() { _ = f.setSilenced(f.chair, heckler.client.GetUserID(), true) }) // The crash may precede its answer.
+		f.waitUntil(limits.ConvergenceTimeout, verifyRole(heckler, roleSilenced, heckler))
+		f.Servers[serverA].Crash()
 		f.waitUntil(limits.ConvergenceTimeout, verifyRole(heckler, roleSilenced, newcomer))
 	})
 }
