@@ -61,6 +61,23 @@ func TestSilenceIsDeletedOnlyAfterItsEnd(t *testing.T) {
 	}
 }
 
+func TestErasureKeepsASilenceUnlessTheOwnerHasEndedTheCall(t *testing.T) {
+	for enderID, expectedCount := range map[string]int{stageChairID: 1, "@member:b": 2} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			f.setRetention(nil)
+			roomID, a, ctx := f.createStageRoom(), f.servers["a"], f.t.Context()
+			must(a.engine.SetPowerLevel(ctx, roomID, stageChairID, "@member:b", 50))
+			must(requests.StageRequests{Service: a.engine.Service}.SetSilenced(ctx, stageChairID, &pb.SetSilencedRequest{RoomId: roomID, UserId: "@zoe:b", IsSilenced: true}))
+			time.Sleep(time.Second)
+			must(f.servers[event.GetServerName(enderID)].engine.RemoveFromCall(ctx, roomID, enderID, "", ""))
+			time.Sleep(time.Second)
+			f.servers["b"].eraseUser("zoe")
+			time.Sleep(10 * time.Second)
+			f.expectGrantCount(roomID, expectedCount)
+		})
+	}
+}
+
 // Release 0.4 bans a guest by a grant.
 func TestUnbanLiftsAGuestBanOfThePreviousRelease(t *testing.T) {
 	for _, hasMemberBan := range []bool{false, true} {

@@ -52,6 +52,21 @@ func (e *Engine) CopyEvents(ctx context.Context, roomID string, originals []*eve
 	})
 }
 
+// FindFinalLiftingStamp implements retention.Engine.
+func (e *Engine) FindFinalLiftingStamp(ctx context.Context, roomID string) (stampUs int64, err error) {
+	err = e.await(ctx, func() error {
+		if err := e.rooms.CheckReady(); err != nil {
+			return err
+		}
+		r, err := e.rooms.FindRoom(roomID)
+		if r != nil {
+			stampUs = r.Stage.FindFinalLiftingStamp()
+		}
+		return err
+	})
+	return stampUs, err
+}
+
 // ListPendingErasures implements retention.Engine.
 func (e *Engine) ListPendingErasures() (pending []*pb.Erasure, err error) {
 	err = e.stage(func() error {

@@ -55,6 +55,16 @@ func (t *Table) FindSilence(policy *Policy, userID string, now elapsed.Time) (la
 	return latest
 }
 
+// FindCallEndStamp returns the stamp of the last lifting for all users by senderID, or zero.
+func (t *Table) FindCallEndStamp(senderID string) int64 {
+	for _, g := range t.silences[""] {
+		if g.Body.Sender == senderID {
+			return g.StampUs
+		}
+	}
+	return 0
+}
+
 // isBinding reports whether the user of silence is no moderator, or is below the level that its sender has, or had when it was signed.
 func (p *Policy) isBinding(silence *Grant) bool {
 	level, senderID := p.Levels[silence.UserId], silence.Body.Sender
@@ -81,7 +91,14 @@ func GetRestrictionEnd(stored *event.Event) elapsed.Time {
 
 // ChangesRestriction reports whether content, which may be nil, begins or ends a silence or a guest's ban.
 func ChangesRestriction(content *pb.CallGrant) bool {
-	return slices.ContainsFunc(slices.Concat(content.GetGrantedKinds(), content.GetRevokedKinds()), func(kind pb.GrantKind) bool {
-		return kind == pb.GrantKind_GRANT_KIND_SILENCE || kind == pb.GrantKind_GRANT_KIND_GUEST_BAN
-	})
+	return changesKind(content, pb.GrantKind_GRANT_KIND_SILENCE) || ChangesGuestBan(content)
+}
+
+// ChangesGuestBan reports whether content begins or ends a guest's ban.
+func ChangesGuestBan(content *pb.CallGrant) bool {
+	return changesKind(content, pb.GrantKind_GRANT_KIND_GUEST_BAN)
+}
+
+func changesKind(content *pb.CallGrant, kind pb.GrantKind) bool {
+	return slices.Contains(content.GetGrantedKinds(), kind) || slices.Contains(content.GetRevokedKinds(), kind)
 }

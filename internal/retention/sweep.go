@@ -7,13 +7,11 @@
 package retention
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/grant"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -216,24 +214,33 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 func (s *sweep) sweepPart(ctx context.Context, room store.RoomHash, origin string, streams []event.Stream, scan eventScan) (hasMore bool, err error) {
 	template, recordsByID := Batch{Origin: origin}, map[event.MembershipID]*MembershipRecord{}
 	hasRecentEvent := map[event.Stream]bool{}
-	err = scan(func(scanned *event.Event) bool {
-		erasure := s.findErasure(scanned)
-		isErased, isExpired := erasure != nil, s.isExpired(scanned, hasRecentEvent[scanned.Stream])
-		hasRecentEvent[scanned.Stream] = hasRecentEvent[scanned.Stream] || !isExpired
-		if endsAt := grant.GetRestrictionEnd(scanned); s.elapsedNow < endsAt {
-			if isErased {
-				s.restrictionEnds[erasure] = min(cmp.Or(s.restrictionEnds[erasure], endsAt), endsAt)
-			}
-			return true
+	addRecord := func(deleted *event.Event) {
+		if recordsByID[deleted.MembershipID] == nil {
+			template.RoomID = deleted.RoomID
+			recordsByID[deleted.MembershipID] = &MembershipRecord{ID: deleted.MembershipID, UserID: event.GetSubject(deleted.Body), IsErased: s.findErasure(deleted) != nil, IsGrant: deleted.Body.GetCallGrant() != nil}
+			template.Records = append(template.Records, recordsByID[deleted.MembershipID])
 		}
-		if (isErased || isExpired) && recordsByID[scanned.MembershipID] == nil {
-			template.RoomID = scanned.RoomID
-			recordsByID[scanned.MembershipID] = &MembershipRecord{ID: scanned.MembershipID, UserID: event.GetSubject(scanned.Body), IsErased: isErased, IsGrant: scanned.Body.GetCallGrant() != nil}
-			template.Records = append(template.Records, recordsByID[scanned.MembershipID])
+	}
+	var restrictions []*event.Event
+	err = scan(func(scanned *event.Event) bool {
+		isExpired := s.isExpired(scanned, hasRecentEvent[scanned.Stream])
+		hasRecentEvent[scanned.Stream] = hasRecentEvent[scanned.Stream] || !isExpired
+		switch {
+		case !isExpired && s.findErasure(scanned) == nil:
+		case s.isUnexpiredRestriction(scanned):
+			restrictions = append(restrictions, scanned)
+		default:
+			addRecord(scanned)
 		}
 		// An expired event may follow any other, because a clock can be set back, and a copy keeps its original's date.
 		return len(recordsByID) < maxPlanSize
 	})
+	if err == nil {
+		restrictions, err = s.selectEndedRestrictions(ctx, restrictions)
+	}
+	for _, ended := range restrictions {
+		addRecord(ended)
+	}
 	if err != nil || len(recordsByID) == 0 {
 		return false, err
 	}

@@ -41,6 +41,8 @@ type Engine interface {
 	// CopyEvents durably signs call events of a room again under new sequence numbers, in order. It does nothing if they
 	// are another server's, or the room is not ready.
 	CopyEvents(ctx context.Context, roomID string, originals []*event.Event) error
+	// FindFinalLiftingStamp returns the stamp before which no silence of a room can apply again, or zero.
+	FindFinalLiftingStamp(ctx context.Context, roomID string) (stampUs int64, err error)
 	// ListPendingErasures returns the erasures that are not done, and fails unless the server is ready. An erasure
 	// that has changed since an earlier call is returned as a new pointer.
 	ListPendingErasures() ([]*pb.Erasure, error)

@@ -5,6 +5,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/grant"
 	"github.com/rollcall/rollcall/internal/graph"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -35,6 +36,11 @@ func (s *Stage) observeAuthorizedGrant(authorized *event.Event) {
 		t.logEvent(authorized)
 		replication.GrantExchange{Machine: t.Replication}.RelayGrant(r.Room, authorized.ID)
 	}
+}
+
+// FindFinalLiftingStamp returns the stamp of the owner's last end of the call, or zero. A demotion can void that of any other moderator.
+func (s *Stage) FindFinalLiftingStamp() int64 {
+	return s.loadGrants().FindCallEndStamp(roomgraph.Ownership{Graph: s.room.GetState()}.GetOwner())
 }
 
 // roomGrants implements replication.Grants.

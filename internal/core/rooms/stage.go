@@ -103,7 +103,7 @@ func (s *Stage) observeUpdate(changes []roomgraph.Change, isRebuilt, hasAttached
 		s.isStale = true
 		s.room.MarkDirty()
 	}
-	if slices.ContainsFunc(authorized, func(current *grant.Grant) bool { return changesGuestBan(current.CallGrant) }) {
+	if slices.ContainsFunc(authorized, func(current *grant.Grant) bool { return grant.ChangesGuestBan(current.CallGrant) }) {
 		s.applyGuestBans()
 	}
 }
@@ -195,13 +195,9 @@ func (s *Stage) applyGrant(applied *event.Event) {
 		s.observeAuthorizedGrant(applied)
 	}
 	s.deleteRemovedGrants()
-	if changesGuestBan(applied.Body.GetCallGrant()) {
+	if grant.ChangesGuestBan(applied.Body.GetCallGrant()) {
 		s.applyGuestBans()
 	}
-}
-
-func changesGuestBan(content *pb.CallGrant) bool {
-	return slices.Contains(slices.Concat(content.GrantedKinds, content.RevokedKinds), pb.GrantKind_GRANT_KIND_GUEST_BAN)
 }
 
 func (s *Stage) applyGuestBans() {

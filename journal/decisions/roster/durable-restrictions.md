@@ -11,7 +11,8 @@ and only the origin could send one ahead of its history. Model testers showed th
   A stored ban of release 0.4 keeps that release's rules for its 12 hours.
 - **Current grants are a replicated set.** They apply beyond a gap, go to the mirrors, and are offered by ID prefix. An unmet offer counts as a backlog of control events, so the table of waits got no new reason.
 - **A silence and its lifting are kept side by side**, the latest of each for every sender and user. Levels decide between them when a role is derived, so the order of arrival still does not matter.
-- **An erasure is confirmed at once, and repeats** when the last silence that it kept has ended.
+- **An erasure is confirmed at once, and repeats** when a silence that it kept has expired. It keeps none that the owner's `EndCall` has lifted: no demotion voids that lifting, and it names no user, so no erasure deletes it.
+  The first version kept those too, and failed `TestChairRunsAStageAndAnErasureRemovesItsRecords`.
 
 ## Rejected
 
@@ -31,3 +32,16 @@ and only the origin could send one ahead of its history. Model testers showed th
 
 It ignores other servers' grants beyond a gap in a mirrored log, and the erasure's new field, so a rollback works. It is sent no offers. It still counts a demoted moderator's lifting, and erases a silence at once.
 It treats an unbanned guest as kicked, so that guest's knock is refused while such a server is in the room.
+Other servers' silences that a server stored under release 0.4 are not in its mirrors.
+
+## Evidence
+
+| Check | Before | After |
+| --- | --- | --- |
+| The thirteen reproductions, on real processes | All fail | All pass |
+| A newcomer decrypts the speaker, with 100,000 events of a stopped server | 32 s | Within P5's 10 s |
+| `TestRestrictionSchedules` | 3 of 4 seeds fail | 150 further seeds pass |
+
+Five real servers kept a ban and a silence of release 0.4 through a rolling upgrade, an erasure, a wipe, and a replay of the new log by release 0.4.
+
+A wrong guess: a cut between two simulated servers was meant to keep a checkpoint away, but their link was relayed by the third. That test passed without the fix until it stopped the origin.
