@@ -33,8 +33,9 @@ const (
 )
 
 var (
-	errNotStarted   = errors.New("the server has not sent its rosters yet")
-	errQuestionRate = fmt.Errorf("the roster lacks it, and clients are naming over %d such memberships a second", maxQuestionRate)
+	errNotStarted = errors.New("the server has not sent its rosters yet")
+	// ErrQuestionRate is the Cause of a state that GetState has not asked the server for.
+	ErrQuestionRate = fmt.Errorf("the roster lacks it, and clients are naming over %d such memberships a second", maxQuestionRate)
 )
 
 // MonitorOptions configure a Monitor.
@@ -249,7 +250,7 @@ func (m *Monitor) GetState(ctx context.Context, roomID string, id MembershipID) 
 		return state
 	}
 	if !m.questionLimiter.Allow() {
-		return State{Cause: errQuestionRate}
+		return State{Cause: ErrQuestionRate}
 	}
 	return m.GetStates(ctx, roomID, []MembershipID{id})[0]
 }

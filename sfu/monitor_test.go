@@ -33,7 +33,7 @@ func TestFloodOfClientsNeitherLoadsTheServerNorDelaysEvictions(t *testing.T) {
 		for range 10 * maxQuestionRate {
 			state = monitor.GetState(t.Context(), "room", MembershipID{})
 		}
-		if server.requestCount != maxQuestionRate || state.Status != Unknown || !errors.Is(state.Cause, errQuestionRate) {
+		if server.requestCount != maxQuestionRate || state.Status != Unknown || !errors.Is(state.Cause, ErrQuestionRate) {
 			t.Errorf("after %d requests the state is %+v, expected %d and an unknown state", server.requestCount, state, maxQuestionRate)
 		}
 		for index, state := range monitor.GetStates(t.Context(), "room", make([]MembershipID, 2500)) {

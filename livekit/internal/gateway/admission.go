@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/sfuticket"
 	"github.com/rollcall/rollcall/sfu"
 )
@@ -19,6 +20,8 @@ import (
 const (
 	// admissionTimeout is how long a request waits for an unknown membership. It is P1's bound on replication.
 	admissionTimeout = 5 * time.Second
+	// questionRetryDelay separates the questions of a request that the rate limit has refused.
+	questionRetryDelay = 50 * time.Millisecond
 	// bodyTimeout bounds the reading of a ticket.
 	bodyTimeout    = 10 * time.Second
 	tokenParameter = "access_token"
@@ -154,7 +157,9 @@ func (g *Gateway) proxySignalling(writer http.ResponseWriter, request *http.Requ
 		Transport: g.liveKit.signallingTransport,
 		ErrorLog:  slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelDebug),
 	}
-	proxy.ServeHTTP(writer, request)
+	ctx, cancel := g.connections.addConnection(request.Context(), roomID, id)
+	defer cancel()
+	proxy.ServeHTTP(writer, request.WithContext(ctx))
 	return refused
 }
 
@@ -164,6 +169,13 @@ func (g *Gateway) admitConnection(ctx context.Context, roomID string, id sfu.Mem
 	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	state := g.monitor.GetState(waitContext, roomID, id)
+	// The rate limit says nothing of a server whose watch is running, and that server may know of a leave.
+	for errors.Is(state.Cause, sfu.ErrQuestionRate) && g.monitor.CheckWatch() == nil {
+		if (clock.System{}).Sleep(waitContext, questionRetryDelay) != nil {
+			return false, checkListed(state, id)
+		}
+		state = g.monitor.GetState(ctx, roomID, id)
+	}
 	if state.Status == sfu.Unknown {
 		if participant, err := g.liveKit.getParticipant(ctx, roomID, id.String()); err == nil {
 			return decidePublishing(state, participant), nil

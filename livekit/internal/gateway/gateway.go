@@ -1,7 +1,7 @@
 // Package gateway connects the calls of Rollcall to the rooms of a LiveKit server. A LiveKit room has the name of a room ID,
 // and a participant the identity of a membership ID. It leaves every other room and participant alone.
 //
-// It keeps no state, so a restart loses nothing. Two rules hold:
+// It keeps no state but its open connections, so a restart loses nothing. Two rules hold:
 //
 //   - A new participant is admitted only while the Rollcall server lists its membership, and with its present right to send.
 //     LiveKit cannot revoke a token and refreshes it for as long as a participant stays, so every signalling connection
@@ -42,11 +42,12 @@ type Options struct {
 
 // Gateway is safe for concurrent use.
 type Gateway struct {
-	options    Options
-	monitor    *sfu.Monitor
-	liveKit    *liveKitClient
-	reconciler *reconciler
-	metrics    *metrics
+	options     Options
+	monitor     *sfu.Monitor
+	liveKit     *liveKitClient
+	reconciler  *reconciler
+	connections connectionTable
+	metrics     *metrics
 	// watchLog belongs to the goroutine of monitor.Run.
 	watchLog statusLog
 }
@@ -65,7 +66,8 @@ func New(options Options) (_ *Gateway, err error) {
 		return nil, err
 	}
 	g.metrics = newMetrics(options.Registerer, g.CheckReady)
-	g.reconciler = newReconciler(g.monitor, g.liveKit, g.metrics, options.Logger)
+	g.connections.byRoom = make(map[string]map[*connection]bool)
+	g.reconciler = newReconciler(g.monitor, g.liveKit, &g.connections, g.metrics, options.Logger)
 	return g, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/livekit/protocol/auth"
 	"github.com/livekit/protocol/livekit"
 	"github.com/twitchtv/twirp"
@@ -28,6 +29,7 @@ const (
 // liveKitClient holds LiveKit's API secret.
 type liveKitClient struct {
 	apiKey, apiSecret   string
+	signallingURL       string
 	rooms               livekit.RoomService
 	signallingTransport *http.Transport
 }
@@ -41,7 +43,8 @@ func newLiveKitClient(options Options) *liveKitClient {
 	apiTransport.MaxConnsPerHost, apiTransport.MaxIdleConnsPerHost = maxAPIConnectionCount, maxAPIConnectionCount
 	return &liveKitClient{
 		apiKey: options.APIKey, apiSecret: options.APISecret, signallingTransport: transport,
-		rooms: livekit.NewRoomServiceProtobufClient(options.LiveKitURL.String(), &http.Client{Transport: apiTransport, Timeout: liveKitTimeout}),
+		signallingURL: options.LiveKitURL.JoinPath("rtc").String() + "?protocol=15&auto_subscribe=0",
+		rooms:         livekit.NewRoomServiceProtobufClient(options.LiveKitURL.String(), &http.Client{Transport: apiTransport, Timeout: liveKitTimeout}),
 	}
 }
 
@@ -122,6 +125,24 @@ func (c *liveKitClient) getParticipant(ctx context.Context, roomID, identity str
 func (c *liveKitClient) removeParticipant(ctx context.Context, roomID, identity string) error {
 	_, err := callAPI(ctx, c, roomID, c.rooms.RemoveParticipant, &livekit.RoomParticipantIdentity{Room: roomID, Identity: identity})
 	return err
+}
+
+// replaceParticipant removes a participant that LiveKit's API cannot reach, as happens after concurrent dials of one identity.
+// LiveKit closes a participant when another one joins under its identity, and that one when it hangs up without a peer connection.
+func (c *liveKitClient) replaceParticipant(ctx context.Context, roomID, identity string) error {
+	grant := &auth.VideoGrant{RoomJoin: true, Room: roomID}
+	grant.UpdateFromPermission(&livekit.ParticipantPermission{Hidden: true})
+	token, err := c.createToken(identity, grant)
+	if err != nil {
+		return err
+	}
+	socket, _, err := websocket.Dial(ctx, c.signallingURL, &websocket.DialOptions{ //nolint:bodyclose // Dial closes it.
+		HTTPClient: &http.Client{Transport: c.signallingTransport}, HTTPHeader: http.Header{"Authorization": {"Bearer " + token}},
+	})
+	if err != nil {
+		return err
+	}
+	return socket.CloseNow()
 }
 
 // setPublishing makes LiveKit unpublish the participant's tracks if maySend is false.

@@ -22,11 +22,12 @@ const sweepInterval = 500 * time.Millisecond
 // reconciler makes LiveKit's participants agree with the rosters. Each pass over a room compares all of them, so a failed
 // request or a missed change needs no retry of its own.
 type reconciler struct {
-	monitor *sfu.Monitor
-	liveKit *liveKitClient
-	metrics *metrics
-	logger  *slog.Logger
-	tasks   sync.WaitGroup
+	monitor     *sfu.Monitor
+	liveKit     *liveKitClient
+	connections *connectionTable
+	metrics     *metrics
+	logger      *slog.Logger
+	tasks       sync.WaitGroup
 
 	mutex sync.Mutex // guards the fields below
 	// workers has the rooms that LiveKit has listed last, by room ID.
@@ -46,8 +47,11 @@ type roomWorker struct {
 	counts [sfu.Left + 1]int
 }
 
-func newReconciler(monitor *sfu.Monitor, liveKit *liveKitClient, metrics *metrics, logger *slog.Logger) *reconciler {
-	return &reconciler{monitor: monitor, liveKit: liveKit, metrics: metrics, logger: logger, liveKitErr: errors.New("LiveKit has not answered yet")}
+func newReconciler(monitor *sfu.Monitor, liveKit *liveKitClient, connections *connectionTable, metrics *metrics, logger *slog.Logger) *reconciler {
+	return &reconciler{
+		monitor: monitor, liveKit: liveKit, connections: connections, metrics: metrics, logger: logger,
+		liveKitErr: errors.New("LiveKit has not answered yet"),
+	}
 }
 
 func (r *reconciler) checkLiveKit() error {
@@ -142,28 +146,39 @@ func (r *reconciler) reconcileRoom(ctx context.Context, worker *roomWorker) {
 	}
 	var participants []*livekit.ParticipantInfo
 	var ids []sfu.MembershipID
+	unlistedIDs := r.connections.listMemberships(roomID)
 	for _, participant := range listed {
 		// A connection with LiveKit's parameter "publish" has an identity with a suffix.
 		identity, _, _ := strings.Cut(participant.Identity, "#")
 		if id, err := sfu.ParseMembershipID(identity); err == nil && participant.State != livekit.ParticipantInfo_DISCONNECTED {
 			participants, ids = append(participants, participant), append(ids, id)
+			delete(unlistedIDs, id)
 		}
+	}
+	listedCount := len(ids)
+	for id := range unlistedIDs {
+		participants, ids = append(participants, &livekit.ParticipantInfo{Identity: id.String()}), append(ids, id)
 	}
 	states := r.monitor.GetStates(ctx, roomID, ids)
 	if unknownCount := worker.counts[sfu.Unknown]; unknownCount == 0 && ctx.Err() == nil {
-		r.logFirstUnknown(roomID, states)
+		r.logFirstUnknown(roomID, states[:listedCount])
 	}
-	r.countParticipants(worker, states)
+	r.countParticipants(worker, states[:listedCount])
 	for index, state := range states {
 		participant := participants[index]
 		maySend := decidePublishing(state, participant)
-		if state.Status != sfu.Left && maySend == participant.GetPermission().GetCanPublish() {
+		// LiveKit lists a participant again when it publishes.
+		if state.Status != sfu.Left && (index >= listedCount || maySend == participant.GetPermission().GetCanPublish()) {
 			continue
 		}
 		if _, isPending := worker.pendingIdentities.LoadOrStore(participant.Identity, true); !isPending {
 			r.tasks.Go(func() {
 				defer worker.pendingIdentities.Delete(participant.Identity)
-				r.correctParticipant(ctx, roomID, participant.Identity, state, maySend)
+				if state.Status == sfu.Left {
+					r.evictParticipant(ctx, roomID, participant.Identity, ids[index], state)
+				} else {
+					r.changePermission(ctx, roomID, participant.Identity, maySend)
+				}
 			})
 		}
 	}
@@ -186,16 +201,33 @@ func decidePublishing(state sfu.State, participant *livekit.ParticipantInfo) boo
 	return participant.GetPermission().GetCanPublish() && (state.UserID == "" || state.MaySend)
 }
 
-func (r *reconciler) correctParticipant(ctx context.Context, roomID, identity string, state sfu.State, maySend bool) {
+func (r *reconciler) evictParticipant(ctx context.Context, roomID, identity string, id sfu.MembershipID, state sfu.State) {
 	attributes := []any{"room", roomID, "membership", identity}
-	if state.Status == sfu.Left {
-		if r.checkResult(ctx, r.liveKit.removeParticipant(ctx, roomID, identity), "evict a participant", attributes...) {
-			r.metrics.evictions.WithLabelValues(strings.ToLower(strings.TrimPrefix(state.LeaveReason.String(), "LEAVE_REASON_"))).Inc()
-			r.logger.Info("evicted a participant", append(attributes, "reason", state.LeaveReason)...)
+	connections := r.connections.takeConnections(roomID, id)
+	for _, connection := range connections {
+		// The delay lets LiveKit tell the participant why it ends.
+		time.AfterFunc(sweepInterval, connection.close)
+	}
+	err := r.liveKit.removeParticipant(ctx, roomID, identity)
+	if !r.checkResult(ctx, err, "evict a participant", attributes...) {
+		isGone := isNotFound(err) && len(connections) == 0
+		if isGone || !r.checkResult(ctx, r.liveKit.replaceParticipant(ctx, roomID, identity), "replace a participant", attributes...) {
+			return
 		}
-	} else if r.checkResult(ctx, r.liveKit.setPublishing(ctx, roomID, identity, maySend), "change a permission", attributes...) {
+	}
+	r.metrics.evictions.WithLabelValues(strings.ToLower(strings.TrimPrefix(state.LeaveReason.String(), "LEAVE_REASON_"))).Inc()
+	r.logger.Info("evicted a participant", append(attributes, "reason", state.LeaveReason)...)
+}
+
+// changePermission disconnects a participant whose right to publish it fails to take. A reconnection has the present rights.
+func (r *reconciler) changePermission(ctx context.Context, roomID, identity string, maySend bool) {
+	attributes := []any{"room", roomID, "membership", identity}
+	err := r.liveKit.setPublishing(ctx, roomID, identity, maySend)
+	if r.checkResult(ctx, err, "change a permission", attributes...) {
 		r.metrics.permissionChanges.Inc()
 		r.logger.Info("changed a permission", append(attributes, "can_publish", maySend)...)
+	} else if !maySend && !isNotFound(err) {
+		r.checkResult(ctx, r.liveKit.replaceParticipant(ctx, roomID, identity), "replace a participant", attributes...)
 	}
 }
 
