@@ -1,10 +1,6 @@
-// LiveKit's E2EE worker, with a check of the key's validity for each outgoing frame.
+// Encrypts and decrypts a page's WebRTC frames in the format of LiveKit's key provider.
 
-import "livekit-client/e2ee-worker";
-import { type GuardMessage, KeyGuard } from "./livekit/key-guard.js";
+import { liveKitFormat } from "./livekit/frame-format.js";
+import { serveTransforms } from "./webrtc/serve-transforms.js";
 
-const guard = new KeyGuard();
-crypto.subtle.encrypt = guard.encrypt;
-addEventListener("message", ({ data }: MessageEvent<GuardMessage | { kind: "" }>) => {
-  if (data.kind === "rollcallPermit") guard.setPermit(data.permit);
-});
+serveTransforms(liveKitFormat);

@@ -2,7 +2,6 @@
 
 import {
   ConnectionState,
-  DisconnectReason,
   type Participant,
   Room,
   type RoomConnectOptions,
@@ -15,22 +14,30 @@ import { millisecond, second, SystemClock } from "./clock.js";
 import { convertToError } from "./errors.js";
 import { Deferred } from "./events.js";
 import { type DeviceSelection, DevicePublisher } from "./livekit/devices.js";
+import { RoomEncryption } from "./livekit/encryption.js";
+import { stepCount } from "./livekit/frame-format.js";
 import { fetchAccess, isRefusal } from "./livekit/gateway.js";
-import { KeyProviderEncryption } from "./livekit/key-provider.js";
-import { SframeEncryption } from "./livekit/sframe-encryption.js";
 import type { Member } from "./roster.js";
+import { getWorker, type PageFormat, sframePageFormat } from "./webrtc.js";
 
 export type { DeviceSelection };
 
 const minRetryDelay = 250 * millisecond;
 const maxRetryDelay = 8 * second;
 
+const keyProviderPageFormat: PageFormat = {
+  workerName: "livekit-worker.js",
+  // Bundlers find a worker's file only in this exact form of `new Worker(new URL(...))`.
+  createWorker: () => new Worker(new URL("./livekit-worker.js", import.meta.url), { type: "module" }),
+  exportSenderKey: async (call) => ({ ...(await call.exportStepLimitedKey(stepCount)), firstCounter: 0n }),
+};
+
 export interface LiveKitOptions {
   /** The URL of `rollcall livekit`. The default is the room's setting `sfu_url`. */
   readonly sfuUrl?: string;
   /**
-   * The frame format, which all devices of a call must share. The default "sframe" also rejects replayed frames, and
-   * holds those that overtake their key. "keyProvider" is LiveKit's own, and the only one that its native SDKs have.
+   * The frame format, which all devices of a call must share. The default is "sframe". "keyProvider" is LiveKit's own,
+   * and the only one that its native SDKs have. With it, a join rotates each sender's key.
    */
   readonly encryption?: "sframe" | "keyProvider";
   readonly roomOptions?: Omit<RoomOptions, "e2ee" | "encryption">;
@@ -53,8 +60,10 @@ export class LiveKitAttachment {
   readonly #call: Call;
   readonly #options: LiveKitOptions;
   readonly #onError: (error: Error) => void;
-  readonly #encryption: SframeEncryption | KeyProviderEncryption;
+  readonly #encryption: RoomEncryption;
   readonly #devices: DevicePublisher;
+  /** LiveKit's own `room.disconnect`. */
+  readonly #disconnectRoom: () => Promise<void>;
   readonly #clock = new SystemClock();
   readonly #firstConnection = new Deferred<void>();
   readonly #removeListeners: (() => void)[];
@@ -69,12 +78,32 @@ export class LiveKitAttachment {
     bindMethods(this, LiveKitAttachment.prototype);
     const { encryption = "sframe", onError = console.error } = options;
     [this.#call, this.#options, this.#onError] = [call, options, onError];
-    this.#encryption = createEncryption(call, encryption, onError);
-    this.room = new Room({ ...options.roomOptions, encryption: this.#encryption.e2eeOptions });
+    const format = getFormat(encryption);
+    // The node that has served the page may be lost before the first track.
+    getWorker(format);
+    this.#encryption = new RoomEncryption(call, format, onError);
+    const roomOptions = { disconnectOnPageLeave: false, ...options.roomOptions };
+    this.room = new Room({ ...roomOptions, encryption: this.#encryption.e2eeOptions });
+    this.#disconnectRoom = this.room.disconnect;
+    // LiveKit's own `disconnect` does nothing between two connections, and the next one would publish again.
+    this.room.disconnect = () => this.close();
+    // LiveKit calls that for a frozen page too, whatever the option says, but the call outlives a freeze.
+    if (!roomOptions.disconnectOnPageLeave) Object.assign(this.room, { onPageLeave: () => undefined });
     this.#encryption.attachRoom(this.room);
-    this.#devices = new DevicePublisher(this.room, onError);
+    const hasRight = () => this.#target !== "" && call.getStage().maySend;
+    this.#devices = new DevicePublisher(this.room, hasRight, onError, () => void this.#disconnectRoom().catch(onError));
     this.#connection = this.room.setE2EEEnabled(true);
-    this.#removeListeners = [call.on("state", () => this.#followCall()), call.on("room", () => this.#followCall())];
+    this.#removeListeners = [
+      call.on("state", () => this.#followCall()),
+      call.on("room", () => this.#followCall()),
+      call.on("stage", () => this.#devices.handleRightsChange()),
+    ];
+    // An export limits the key's steps. Without a published track, the first frame would wait for a rotation.
+    if (format === keyProviderPageFormat) {
+      this.#removeListeners.push(
+        call.on("senderKey", () => void format.exportSenderKey(call, 0).catch(() => undefined)),
+      );
+    }
     this.#followCall();
   }
 
@@ -88,7 +117,8 @@ export class LiveKitAttachment {
 
   /**
    * Turns the given devices on or off. One that is on is captured and published whenever the member has the right to
-   * send, also after a rejoin. Its frames leave only while the call can encrypt; see `Call.startSpeaking`.
+   * send, also after a rejoin. Its frames leave only while the call can encrypt; see `Call.startSpeaking`. One that
+   * is off is neither captured nor published. LiveKit's `setCameraEnabled` and `setMicrophoneEnabled` do the same.
    */
   setDevices(selection: DeviceSelection): void {
     this.#devices.setSelection(selection);
@@ -104,6 +134,7 @@ export class LiveKitAttachment {
     if (this.#closure) return this.#closure;
     for (const removeListener of this.#removeListeners) removeListener();
     this.#firstConnection.reject(this.#call.getState().error ?? new Error("the LiveKit attachment is closed"));
+    this.#devices.close();
     this.#controller.abort();
     this.#encryption.close();
     return (this.#closure = this.#connection);
@@ -116,6 +147,7 @@ export class LiveKitAttachment {
     const target = phase === "joining" ? "" : JSON.stringify([this.#call.getMembershipId(), sfuUrl]);
     if (target === this.#target) return;
     this.#target = target;
+    this.#devices.handleRightsChange();
     this.#controller.abort();
     const { signal } = (this.#controller = new AbortController());
     if (target) this.#connection = this.#connection.then(() => this.#stayConnected(signal));
@@ -125,7 +157,7 @@ export class LiveKitAttachment {
   async #stayConnected(signal: AbortSignal): Promise<void> {
     let disconnection: Promise<void> | undefined;
     signal.addEventListener("abort", () => {
-      disconnection = this.room.disconnect().catch(this.#onError);
+      disconnection = this.#disconnectRoom().catch(this.#onError);
     });
     for (let delay = minRetryDelay; !signal.aborted; delay = Math.min(2 * delay, maxRetryDelay)) {
       const startedAt = this.#clock.getTime();
@@ -147,19 +179,16 @@ export class LiveKitAttachment {
     const { sfuUrl, connectOptions } = this.#options;
     const { url, token } = await fetchAccess(this.#call, sfuUrl, signal);
     signal.throwIfAborted();
-    const rtcConfig = { ...connectOptions?.rtcConfig, ...SframeEncryption.rtcConfig };
+    const rtcConfig = { ...connectOptions?.rtcConfig, ...RoomEncryption.rtcConfig };
     await this.room.connect(url, token, { ...connectOptions, rtcConfig });
     if (this.room.state === ConnectionState.Disconnected) return;
     this.#firstConnection.resolve();
-    const reason = await new Promise((resolve) => this.room.once(RoomEvent.Disconnected, resolve));
-    if (reason === DisconnectReason.CLIENT_INITIATED && !signal.aborted) void this.close();
+    await new Promise((resolve) => this.room.once(RoomEvent.Disconnected, resolve));
   }
 }
 
-function createEncryption(call: Call, name: string, onError: (error: Error) => void) {
-  if (name === "sframe") return new SframeEncryption(call, onError);
-  if (name !== "keyProvider") throw new RangeError(`encryption is "${name}", expected "sframe" or "keyProvider"`);
-  // Bundlers find a worker's file only in this exact form of `new Worker(new URL(...))`.
-  const worker = new Worker(new URL("./livekit-worker.js", import.meta.url), { type: "module" });
-  return new KeyProviderEncryption(call, worker, onError);
+function getFormat(encryption: string): PageFormat {
+  if (encryption === "sframe") return sframePageFormat;
+  if (encryption === "keyProvider") return keyProviderPageFormat;
+  throw new RangeError(`encryption is "${encryption}", expected "sframe" or "keyProvider"`);
 }

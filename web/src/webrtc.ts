@@ -3,6 +3,7 @@
 import { TaskQueue } from "./batches.js";
 import type { Call } from "./call.js";
 import { convertToError, FrameError } from "./errors.js";
+import type { ExportedSenderKey } from "./exported-key.js";
 import type { MembershipId } from "./identity.js";
 import { trackCount } from "./keyring/media-key.js";
 import type { Member } from "./roster.js";
@@ -21,7 +22,27 @@ export interface AttachOptions {
   readonly onError?: (error: Error) => void;
   /** Ends the blank frames that an SFU inserts into a muted track. A receiver drops those without asking for a key. */
   readonly injectedTrailer?: Uint8Array | undefined;
+  /** @internal */
+  readonly format?: PageFormat;
 }
+
+/**
+ * The page's half of a frame format.
+ * @internal
+ */
+export interface PageFormat {
+  readonly workerName: string;
+  createWorker(): Worker;
+  exportSenderKey(call: Call, track: number): Promise<ExportedSenderKey>;
+}
+
+/** @internal */
+export const sframePageFormat: PageFormat = {
+  workerName: "transform-worker.js",
+  // Bundlers find a worker's file only in this exact form of `new Worker(new URL(...))`.
+  createWorker: () => new Worker(new URL("./transform-worker.js", import.meta.url), { type: "module" }),
+  exportSenderKey: (call, track) => call.exportSenderKey(track),
+};
 
 export interface SenderAttachment {
   /** Erases the keys in the worker. The transform stays, and drops every later frame. */
@@ -33,10 +54,23 @@ export interface ReceiverAttachment extends SenderAttachment {
   setSender(sender: MembershipId): void;
 }
 
-let worker: Worker | undefined;
+const workersByFormat = new Map<PageFormat, Worker>();
 const usedTracks = new WeakMap<Call, Set<number>>();
 const callIds = new WeakMap<Call, number>();
 let callCount = 0;
+
+/**
+ * Starts the worker of `format`, unless it is running.
+ * @internal
+ */
+export function getWorker(format: PageFormat): Worker {
+  const running = workersByFormat.get(format);
+  if (running) return running;
+  const worker = format.createWorker();
+  workersByFormat.set(format, worker);
+  worker.addEventListener("error", () => workersByFormat.delete(format), { once: true });
+  return worker;
+}
 
 /** Returns the ID under which the worker keeps the replay windows of `call`, until the call ends. */
 function getCallId(call: Call): number {
@@ -45,7 +79,8 @@ function getCallId(call: Call): number {
   const callId = callCount++;
   callIds.set(call, callId);
   call.on("state", ({ phase }) => {
-    if (phase === "ended") worker?.postMessage({ callId } satisfies CallEndMessage);
+    if (phase !== "ended") return;
+    for (const worker of workersByFormat.values()) worker.postMessage({ callId } satisfies CallEndMessage);
   });
   return callId;
 }
@@ -71,7 +106,7 @@ class Attachment {
     connection: Pick<RTCPeerConnection, "getConfiguration">,
     private readonly target: RTCRtpSender | RTCRtpReceiver,
     direction: TransformOptions["direction"],
-    { onError = (error) => reportError(error), injectedTrailer }: AttachOptions,
+    { onError = (error) => reportError(error), injectedTrailer, format = sframePageFormat }: AttachOptions,
     onMissingKey?: (data: Uint8Array<ArrayBuffer>) => void,
   ) {
     if (typeof RTCRtpScriptTransform === "undefined") {
@@ -83,12 +118,8 @@ class Attachment {
         "the RTCPeerConnection needs encodedInsertableStreams: true, or its frames can bypass the encryption",
       );
     }
-    // Bundlers find a worker's file only in this exact form of `new Worker(new URL(...))`.
-    const used = (worker ??= new Worker(new URL("./transform-worker.js", import.meta.url), { type: "module" }));
-    const handleFailure = () => {
-      if (worker === used) worker = undefined;
-      onError(new Error("transform-worker.js failed, so no frame passes"));
-    };
+    const used = getWorker(format);
+    const handleFailure = () => onError(new Error(`${format.workerName} failed, so no frame passes`));
     used.addEventListener("error", handleFailure);
     this.cleanups.push(() => used.removeEventListener("error", handleFailure));
 
@@ -143,7 +174,7 @@ export function attachSender(
   usedTracks.set(call.getTarget(), tracks.add(track));
   const exportKey = async (): Promise<PageMessage> => {
     try {
-      return { type: "senderKey", key: await call.exportSenderKey(track) };
+      return { type: "senderKey", key: await (options.format ?? sframePageFormat).exportSenderKey(call, track) };
     } catch (error) {
       if (!(error instanceof FrameError)) throw error;
       return { type: "senderKey", key: undefined, isPaused: ["not-speaking", "not-permitted"].includes(error.code) };

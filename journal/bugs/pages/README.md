@@ -21,3 +21,4 @@
 - [In Chromium, video resumed 2.5 s late after its sender had been a listener](video-resumes-without-a-key-frame.md)
 - [The page's policy blocked the probes of other nodes](web-known-page-csp-failover.md)
 - [A page that waited for a closed call never joined](waiting-page-never-joins.md)
+- [The microphone failed after the loss of a node, and outlasted Hang up](microphone-after-a-lost-node.md)

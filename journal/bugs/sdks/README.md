@@ -46,3 +46,7 @@
 - [A lobby without a connection presented its old preview as current](stale-lobby-preview.md)
 - [Of two joins in one millisecond, the earlier could replace the later](joins-in-one-millisecond.md)
 - [A roster search missed Greek and Turkish names](roster-search-depends-on-case.md)
+- [An SFU could play its own frames under any member's name](livekit-sfu-forges-frames.md)
+- [LiveKit sent or captured a device that was off, and lost one that was on](livekit-devices-ignore-the-selection.md)
+- [A click on a download link ended LiveKit's media](livekit-download-ends-the-media.md)
+- [A banned member could stay connected to LiveKit](livekit-participant-escapes-eviction.md)

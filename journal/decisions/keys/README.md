@@ -13,4 +13,5 @@
 | [leaderless-keys](leaderless-keys.md) | Keys without a leader |
 | [unmuting](unmuting.md) | Unmuting |
 | [livekit-key-provider](livekit-key-provider.md) | Rollcall's keys in LiveKit's own frame format |
+| [livekit-frames-and-devices](livekit-frames-and-devices.md) | Trusting LiveKit's client with neither frames nor devices |
 | [sealed-messages](sealed-messages.md) | Sealed messages |

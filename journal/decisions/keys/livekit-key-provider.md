@@ -1,5 +1,7 @@
 # Rollcall's keys in LiveKit's own frame format
 
+Browsers no longer use LiveKit's cryptor or the guard described here: see [livekit-frames-and-devices](livekit-frames-and-devices.md).
+
 **Problem.** LiveKit's native SDKs encrypt only with its key provider: 8 bits of key index, keys that neither expire nor can be deleted, and a
 ratchet that is not SFrame's. A prototype mapped each generation to one index. Two members lost each other when a third joined, and with the
 sender's server paused a leaver still saw video after 22 s.

@@ -185,6 +185,7 @@ function bindControls(context: PageContext): void {
   addClickListener("resume-playback", () => view?.media.audioVideo.resumePlayback());
   addClickListener("show-listeners", () => view?.members.listenerPages.showMore());
   addClickListener("hang-up", async () => {
+    view?.media.close();
     await pendingSends;
     void hangUp();
     view?.render();

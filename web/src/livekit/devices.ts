@@ -1,66 +1,194 @@
-import { ConnectionState, type Room, RoomEvent, Track, type TrackPublication } from "livekit-client";
-import { TaskQueue } from "../batches.js";
+import {
+  type AudioCaptureOptions,
+  ConnectionError,
+  ConnectionState,
+  type LocalTrack,
+  ParticipantEvent,
+  type Room,
+  RoomEvent,
+  Track,
+  type TrackPublishOptions,
+  type VideoCaptureOptions,
+} from "livekit-client";
 import { convertToError } from "../errors.js";
+import { LocalTracks } from "./local-tracks.js";
 
 export interface DeviceSelection {
   readonly camera?: boolean;
   readonly microphone?: boolean;
 }
 
-/** Publishes the selected devices again after LiveKit has unpublished them: on a disconnection, or a lost permission. */
-export class DevicePublisher {
-  readonly #devices;
+type CaptureOptions = AudioCaptureOptions & VideoCaptureOptions;
 
+interface Device {
+  readonly source: Track.Source;
+  readonly kind: "audio" | "video";
+  /** Only a call of the application sets it to true. */
+  isSelected: boolean;
+  captureOptions?: CaptureOptions | undefined;
+  publishOptions?: TrackPublishOptions | undefined;
+  /** The latest attempt to capture and publish the device. It resolves to its failure, if any. */
+  attempt?: Promise<Error | undefined>;
+  /** Whether that attempt still waits for the browser. */
+  isRequested?: boolean;
+  /** What that attempt has captured, until the track ends. */
+  track?: LocalTrack | undefined;
+  /** The `#changeCount` at the start of an attempt that has failed. The next one waits for a change. */
+  failedChangeCount?: number | undefined;
+}
+
+/**
+ * Captures and publishes a device exactly while the application has selected it and the member may send. `#update`
+ * compares that with the tracks after every event, and waits for nothing, so no pending operation delays a mute.
+ */
+export class DevicePublisher {
+  readonly #devices: Record<keyof DeviceSelection, Device> = {
+    camera: { source: Track.Source.Camera, kind: "video", isSelected: false },
+    microphone: { source: Track.Source.Microphone, kind: "audio", isSelected: false },
+  };
+  readonly #tracks: LocalTracks;
+  /** Counts the changes of the connection and of the right to send. */
+  #changeCount = 0;
+  #maySend = false;
+  #isClosed = false;
+
+  /** `hasRight` says whether Rollcall lets the member send. Call `handleRightsChange` when that may have changed. */
   constructor(
     private readonly room: Room,
-    onError: (error: Error) => void,
+    private readonly hasRight: () => boolean,
+    private readonly onError: (error: Error) => void,
+    reconnect: () => void,
   ) {
-    // Each device has its own queue, so that a prompt for the camera does not delay muting the microphone.
-    const createDevice = (source: Track.Source, setEnabled: (isEnabled: boolean) => Promise<unknown>) => ({
-      source,
-      setEnabled,
-      isSelected: false,
-      queue: new TaskQueue((error) => onError(convertToError(error))),
-    });
-    const { localParticipant } = room;
-    this.#devices = {
-      camera: createDevice(Track.Source.Camera, (isEnabled) => localParticipant.setCameraEnabled(isEnabled)),
-      microphone: createDevice(Track.Source.Microphone, (isEnabled) =>
-        localParticipant.setMicrophoneEnabled(isEnabled),
-      ),
+    const deselectTrack = ({ source }: Pick<Track, "source">) => {
+      const device = this.#findDevice(source);
+      if (device) device.isSelected = false;
     };
-    for (const device of Object.values(this.#devices)) {
-      // A device that was muted through LiveKit's own API must stay off after a rejoin.
-      const adoptState = ({ source, isMuted }: TrackPublication) => {
-        if (source === device.source && device.queue.length === 0) device.isSelected = !isMuted;
-      };
-      localParticipant
-        .on("trackMuted", adoptState)
-        .on("trackUnmuted", adoptState)
-        .on("localTrackPublished", adoptState);
-      const restoreDevice = () =>
-        void device.queue.add(async () => {
-          const isMissing = device.isSelected && !localParticipant.getTrackPublication(device.source);
-          if (isMissing && this.#canPublish()) await device.setEnabled(true);
-        });
-      localParticipant.on("participantPermissionsChanged", restoreDevice);
-      room.on(RoomEvent.ConnectionStateChanged, restoreDevice);
-    }
+    this.#tracks = new LocalTracks(room, deselectTrack, () => this.#update(), reconnect);
+    room.localParticipant.on(ParticipantEvent.ParticipantPermissionsChanged, () => this.handleRightsChange());
+    room.on(RoomEvent.ConnectionStateChanged, () => {
+      this.#changeCount++;
+      this.handleRightsChange();
+    });
+    this.#redirectLiveKitMethods();
   }
 
   setSelection(selection: DeviceSelection): void {
     for (const name of ["camera", "microphone"] as const) {
-      const [device, isSelected] = [this.#devices[name], selection[name]];
-      if (isSelected === undefined) continue;
-      device.isSelected = isSelected;
-      void device.queue.add(async () => {
-        const isPublished = this.room.localParticipant.getTrackPublication(device.source) !== undefined;
-        if (isPublished || this.#canPublish()) await device.setEnabled(device.isSelected);
-      });
+      const isSelected = selection[name];
+      if (isSelected !== undefined) this.#selectDevice(this.#devices[name], isSelected);
     }
   }
 
-  #canPublish(): boolean {
-    return this.room.state === ConnectionState.Connected && this.room.localParticipant.permissions?.canPublish === true;
+  handleRightsChange(): void {
+    const { state, localParticipant } = this.room;
+    const isConnected = state !== ConnectionState.Disconnected && state !== ConnectionState.Connecting;
+    const maySend =
+      !this.#isClosed && isConnected && this.hasRight() && localParticipant.permissions?.canPublish === true;
+    if (maySend !== this.#maySend) this.#changeCount++;
+    this.#maySend = maySend;
+    this.#update();
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.handleRightsChange();
+    this.#tracks.close();
+  }
+
+  /** LiveKit's own methods would be a second selection, which a reconnection or a prompt can reorder with this one. */
+  #redirectLiveKitMethods(): void {
+    const { localParticipant } = this.room;
+    const setTrackEnabled = localParticipant.setTrackEnabled.bind(localParticipant);
+    localParticipant.setTrackEnabled = async (source, isEnabled, captureOptions, publishOptions) => {
+      const device = this.#findDevice(source);
+      if (!device) return setTrackEnabled(source as never, isEnabled, captureOptions as never, publishOptions);
+      device.captureOptions = (captureOptions as CaptureOptions | undefined) ?? device.captureOptions;
+      device.publishOptions = publishOptions ?? device.publishOptions;
+      this.#selectDevice(device, isEnabled);
+      const error = isEnabled ? await device.attempt : undefined;
+      if (error && device.failedChangeCount !== undefined) throw error;
+      return localParticipant.getTrackPublication(source);
+    };
+    localParticipant.enableCameraAndMicrophone = async () => {
+      await Promise.all([localParticipant.setCameraEnabled(true), localParticipant.setMicrophoneEnabled(true)]);
+    };
+  }
+
+  #findDevice(source: Track.Source): Device | undefined {
+    return Object.values(this.#devices).find((device) => device.source === source);
+  }
+
+  #selectDevice(device: Device, isSelected: boolean): void {
+    for (const track of this.#tracks.listTracks(device.source)) {
+      if (!isSelected || track.isMuted || this.#tracks.getPhase(track) === "unpublished") this.#tracks.endTrack(track);
+    }
+    if (device.track && !this.#tracks.getPhase(device.track)) this.#endCapture(device);
+    device.isSelected = isSelected;
+    device.failedChangeCount = undefined;
+    this.#update();
+  }
+
+  #update(): void {
+    this.#tracks.removeLostTracks();
+    const { state } = this.room;
+    for (const device of Object.values(this.#devices)) {
+      const { track } = device;
+      // A publication that a reconnection interrupts would fail only at its timeout.
+      const isInterrupted =
+        track && state === ConnectionState.Reconnecting && this.#tracks.getPhase(track) === "publishing";
+      if (track && (!this.#maySend || isInterrupted || !this.#tracks.getPhase(track))) this.#endCapture(device);
+
+      const isMissing = !device.isRequested && this.#tracks.listTracks(device.source).length === 0;
+      const isPossible = state === ConnectionState.Connected && device.failedChangeCount !== this.#changeCount;
+      if (device.isSelected && this.#maySend && isMissing && isPossible) device.attempt = this.#startCapture(device);
+    }
+  }
+
+  #endCapture(device: Device): void {
+    const { track } = device;
+    if (!track) return;
+    device.track = undefined;
+    // A device whose track was muted, by the application or by the SFU, must not return with the next connection.
+    if (track.isMuted) device.isSelected = false;
+    this.#tracks.endTrack(track);
+  }
+
+  async #startCapture(device: Device): Promise<Error | undefined> {
+    const changeCount = this.#changeCount;
+    let track: LocalTrack | undefined;
+    try {
+      track = await this.#requestTrack(device);
+      device.isRequested = false;
+      if (!track) return undefined;
+      if (!device.isSelected || !this.#maySend) {
+        this.#tracks.endTrack(track);
+        return undefined;
+      }
+      device.track = track;
+      await this.#tracks.publishTrack(track, device.publishOptions);
+      return undefined;
+    } catch (cause) {
+      if (!track) device.isRequested = false;
+      // The track has been ended meanwhile, so its failure concerns nobody.
+      if (track && device.track !== track) return undefined;
+      // A ConnectionError is the timeout of a request that got no answer, and that spaces the attempts.
+      if (!(cause instanceof ConnectionError)) device.failedChangeCount = changeCount;
+      const error = convertToError(cause);
+      queueMicrotask(() => this.onError(error));
+      return error;
+    } finally {
+      this.#update();
+    }
+  }
+
+  async #requestTrack(device: Device): Promise<LocalTrack | undefined> {
+    const { localParticipant } = this.room;
+    device.isRequested = true;
+    try {
+      return (await localParticipant.createTracks({ [device.kind]: device.captureOptions ?? true }))[0];
+    } catch (error) {
+      localParticipant.emit(ParticipantEvent.MediaDevicesError, convertToError(error), `${device.kind}input`);
+      throw error;
+    }
   }
 }

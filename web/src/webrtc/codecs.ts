@@ -7,7 +7,7 @@ import { escapePayload, splitAccessUnit, unescapePayload } from "./h264.js";
 export interface FrameLayout {
   /** Divides a frame, encrypted or not, at the same offset. Throws the FrameError "malformed". */
   splitFrame(data: Bytes): { header: Bytes; payload: Bytes };
-  /** These two make an SFrame safe to carry as a payload, and undo that. */
+  /** These two make a ciphertext safe to carry as a payload, and undo that. */
   encodeCiphertext(ciphertext: Bytes): Bytes;
   decodeCiphertext(payload: Bytes): Bytes;
 }
@@ -18,7 +18,7 @@ export interface Codec {
   readonly sdpFmtpLine?: string;
 }
 
-function createPrefixLayout(getHeaderSize: (data: Bytes) => number): FrameLayout {
+export function createPrefixLayout(getHeaderSize: (data: Bytes) => number): FrameLayout {
   return {
     splitFrame(data) {
       const size = getHeaderSize(data);
@@ -30,7 +30,7 @@ function createPrefixLayout(getHeaderSize: (data: Bytes) => number): FrameLayout
   };
 }
 
-const layouts = new Map<string, FrameLayout>([
+export const sframeLayouts: ReadonlyMap<string, FrameLayout> = new Map<string, FrameLayout>([
   ["audio/opus", createPrefixLayout(() => 0)],
   // The frame tag, and in a key frame, whose first bit is 0, the start code and the dimensions (RFC 6386, 9.1).
   ["video/vp8", createPrefixLayout((data) => ((data[0] ?? 0) & 1 ? 3 : 10))],
@@ -43,7 +43,7 @@ const layouts = new Map<string, FrameLayout>([
 const repairFormats = ["audio/rtx", "video/rtx", "video/red", "video/ulpfec", "video/flexfec-03"];
 
 /** Returns the layout of `codec`, or the error that names it. */
-export function findLayout({ mimeType, sdpFmtpLine = "" }: Codec): FrameLayout | Error {
+export function findLayout({ mimeType, sdpFmtpLine = "" }: Codec, layouts = sframeLayouts): FrameLayout | Error {
   const name = mimeType.toLowerCase();
   // An encrypted frame is one NAL unit, which only mode 1 can split into packets.
   if (name === "video/h264" && !/packetization-mode=1/i.test(sdpFmtpLine)) {

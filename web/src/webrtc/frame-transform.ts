@@ -3,19 +3,18 @@
 import { type Bytes, concatBytes, emptyBytes } from "../bytes.js";
 import { FrameError } from "../errors.js";
 import { Deferred } from "../events.js";
-import { type ExportedKey, FrameDecryptor, FrameEncryptor, parseFrameHeader } from "../exported-key.js";
+import type { ExportedKey } from "../exported-key.js";
 import type { HeldFrames } from "../held-frames.js";
-import { getGeneration, getTrack } from "../keyring/media-key.js";
-import { decodeHeader } from "../sframe.js";
+import { getGeneration } from "../keyring/media-key.js";
 import type { CallWindows } from "./call-windows.js";
 import { findLayout, type FrameLayout } from "./codecs.js";
+import { type Decryptor, type Encryptor, sframeFormat } from "./frame-format.js";
 import type { PageMessage, TransformOptions, WorkerMessage } from "./messages.js";
 
 /** An outgoing frame waits this long for its key, since losing a key frame costs more. The frames behind it wait too. */
 const keyTimeoutMs = 500;
 /** The least time between two reports of a missing key. */
 const reportIntervalMs = 200;
-const maxSframeHeaderSize = 17;
 
 export class FrameTransform {
   readonly #layouts = new Map<number | undefined, FrameLayout | undefined>();
@@ -28,17 +27,18 @@ export class FrameTransform {
   /** Whether a wait for a key has timed out, and no frame has passed since. */
   #hasTimedOut = false;
   #reportedAtMs = -Infinity;
-  #encryptor: FrameEncryptor | undefined;
+  #encryptor: Encryptor | undefined;
   #sender: string | undefined;
   /** Whether the sender has no right to send. */
   #isForbidden = false;
   /** The keys of `#sender`, by generation. */
-  #decryptors = new Map<number, FrameDecryptor>();
+  #decryptors = new Map<number, Decryptor>();
 
   constructor(
     private readonly options: TransformOptions,
     private readonly windows: CallWindows,
     private readonly heldFrames: HeldFrames<FrameTransform, Bytes | undefined>,
+    private readonly format = sframeFormat,
   ) {
     options.port.onmessage = ({ data }: MessageEvent<PageMessage>) => this.#handleMessage(data);
   }
@@ -81,17 +81,16 @@ export class FrameTransform {
 
   async #decryptPayload(ciphertext: Bytes, header: Bytes): Promise<Bytes> {
     if (this.#isForbidden) throw new FrameError("not-permitted");
-    const generation = getGeneration(parseFrameHeader(ciphertext).keyIndex);
-    const decryptor = this.#decryptors.get(generation);
+    const decryptor = this.format.findDecryptor(ciphertext, this.#decryptors);
     if (!decryptor && performance.now() >= this.#reportedAtMs + reportIntervalMs) {
       this.#reportedAtMs = performance.now();
-      this.#postMessage({ type: "missingKey", data: ciphertext.slice(0, maxSframeHeaderSize) });
+      this.#postMessage({ type: "missingKey", data: this.format.createKeyRequest(ciphertext) });
     }
     const [sender, grantedTracks] = [this.#sender, this.#grantedTracks];
     if (!decryptor || !sender) throw new FrameError("missing-key");
     const plaintext = await decryptor.decrypt(ciphertext, header);
-    const track = getTrack(decodeHeader(ciphertext).counter);
-    if (grantedTracks.has(track)) return plaintext;
+    const track = this.format.getTrack?.(ciphertext);
+    if (track === undefined || grantedTracks.has(track)) return plaintext;
     this.#trackAnswer = new Deferred();
     this.#postMessage({ type: "trackClaim", sender, track });
     if (!(await this.#trackAnswer.promise)) throw new FrameError("replay");
@@ -99,7 +98,7 @@ export class FrameTransform {
     return plaintext;
   }
 
-  async #waitForEncryptor(): Promise<FrameEncryptor | undefined> {
+  async #waitForEncryptor(): Promise<Encryptor | undefined> {
     const mustWait = () => !this.#hasTimedOut && !this.#encryptor;
     if (!mustWait()) return this.#encryptor;
     const timer = setTimeout(() => {
@@ -123,7 +122,7 @@ export class FrameTransform {
 
   #handleMessage(message: PageMessage): void {
     if (message.type === "codec") {
-      const layout = message.codec && findLayout(message.codec);
+      const layout = message.codec && findLayout(message.codec, this.format.layouts);
       this.#codecAnswer.resolve(layout instanceof Error ? undefined : layout);
       return;
     }
@@ -131,7 +130,7 @@ export class FrameTransform {
     if (message.type === "track") this.#trackAnswer.resolve(message.isGranted);
     else if (message.type === "receiverKeys") this.#setReceiverKeys(message.keys);
     else if (message.key && this.#encryptor) this.#encryptor.updateKey(message.key);
-    else this.#encryptor = message.key && new FrameEncryptor(message.key);
+    else this.#encryptor = message.key && this.format.createEncryptor(message.key);
     if (message.type === "senderKey" && message.isPaused) this.#hasTimedOut = true;
     this.#wakeFrame?.();
   }
@@ -146,7 +145,8 @@ export class FrameTransform {
     for (const key of keys) {
       const generation = getGeneration(key.index);
       const decryptor =
-        previousDecryptors?.get(generation) ?? new FrameDecryptor(key, this.windows.getWindows(key.sender, generation));
+        previousDecryptors?.get(generation) ??
+        this.format.createDecryptor(key, this.windows.getHistory(key.sender, generation));
       decryptor.updateValidity(key);
       this.#decryptors.set(generation, decryptor);
     }

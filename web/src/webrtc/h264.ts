@@ -9,22 +9,31 @@ const escapeByte = 3;
 /** Ends a payload, because trailing zeros would count as part of a start code. */
 const stopByte = 0x80;
 
-/**
- * The header is the NAL units before the first slice, and that slice up to its parameter set ID. RTP does not
- * preserve the size of start codes, and may drop delimiters, so the header has 4-byte codes and no delimiter.
- */
+/** The header ends after the first slice's parameter set ID. It has no delimiter, because RTP may drop those. */
 export function splitAccessUnit(data: Bytes): { header: Bytes; payload: Bytes } {
+  return splitAtSlice(data, (start) => Math.ceil(skipSliceHeader(data, start + 1) / 8), { keepsDelimiters: false });
+}
+
+/**
+ * The header is the NAL units before the first slice, and that slice up to the offset `findEnd(start)`. RTP does not
+ * preserve the size of start codes, so the header has 4-byte codes.
+ */
+export function splitAtSlice(
+  data: Bytes,
+  findEnd: (start: number) => number,
+  { keepsDelimiters }: { keepsDelimiters: boolean },
+): { header: Bytes; payload: Bytes } {
   const parts: Uint8Array[] = [];
   for (let start = findUnit(data, 0); start < data.length;) {
     const type = (data[start] ?? 0) & 0x1f;
     if (type === sliceType || type === idrSliceType) {
-      const end = skipSliceHeader(data, start + 1);
+      const end = findEnd(start);
       return { header: concatBytes(...parts, startCode, data.subarray(start, end)), payload: data.subarray(end) };
     }
     const nextStart = findUnit(data, start);
     let end = nextStart - 1;
     while (data[end - 1] === 0) end--;
-    if (type !== delimiterType) parts.push(startCode, data.subarray(start, end));
+    if (keepsDelimiters || type !== delimiterType) parts.push(startCode, data.subarray(start, end));
     start = nextStart;
   }
   throw new FrameError("malformed");
@@ -38,7 +47,7 @@ function findUnit(data: Bytes, offset: number): number {
   return data.length;
 }
 
-/** Returns the byte offset after three Exp-Golomb codes: first_mb_in_slice, slice_type and pic_parameter_set_id. */
+/** Returns the bit offset after three Exp-Golomb codes: first_mb_in_slice, slice_type and pic_parameter_set_id. */
 function skipSliceHeader(data: Bytes, offset: number): number {
   const isBitSet = (index: number) => ((data[index >> 3] ?? 0xff) << (index & 7)) & 0x80;
   let bitIndex = 8 * offset;
@@ -48,12 +57,35 @@ function skipSliceHeader(data: Bytes, offset: number): number {
     bitIndex += 2 * zeroCount + 1;
   }
   if (bitIndex > 8 * data.length) throw new FrameError("malformed");
-  return Math.ceil(bitIndex / 8);
+  return bitIndex;
+}
+
+/**
+ * Returns false if `header` ends with the first two bytes of an IDR slice, and that slice has another parameter set ID
+ * when `ciphertext` follows instead of `payload`.
+ */
+export function isSliceHeaderKept(header: Bytes, payload: Bytes, ciphertext: Bytes): boolean {
+  const hasStartCode = startCode.every((byte, index) => header.at(index - startCode.length - 2) === byte);
+  if (!hasStartCode || ((header.at(-2) ?? 0) & 0x1f) !== idrSliceType) return true;
+  const payloadBitCount = skipSliceHeader(concatBytes(header.subarray(-1), payload.subarray(0, 16)), 0) - 8;
+  for (let index = 0; index < payloadBitCount; index++) {
+    if ((((payload[index >> 3] ?? 0) ^ (ciphertext[index >> 3] ?? 0)) << (index & 7)) & 0x80) return false;
+  }
+  return true;
+}
+
+export function escapePayload(payload: Bytes): Bytes {
+  return concatBytes(escapeBytes(payload), Uint8Array.of(stopByte));
+}
+
+export function unescapePayload(escaped: Bytes): Bytes {
+  if (escaped.at(-1) !== stopByte) throw new FrameError("malformed");
+  return unescapeBytes(escaped.subarray(0, -1));
 }
 
 /** Inserts emulation prevention bytes (7.4.1), so that `payload` contains no start code. */
-export function escapePayload(payload: Bytes): Bytes {
-  const output = new Uint8Array(Math.ceil(1.5 * payload.length) + 1);
+export function escapeBytes(payload: Bytes): Bytes {
+  const output = new Uint8Array(Math.ceil(1.5 * payload.length));
   let [size, zeroCount] = [0, 0];
   for (const value of payload) {
     if (zeroCount === 2 && value <= escapeByte) {
@@ -63,15 +95,13 @@ export function escapePayload(payload: Bytes): Bytes {
     output[size++] = value;
     zeroCount = value === 0 ? zeroCount + 1 : 0;
   }
-  output[size++] = stopByte;
   return output.subarray(0, size);
 }
 
-export function unescapePayload(escaped: Bytes): Bytes {
-  if (escaped.at(-1) !== stopByte) throw new FrameError("malformed");
-  const output = new Uint8Array(escaped.length - 1);
+export function unescapeBytes(escaped: Bytes): Bytes {
+  const output = new Uint8Array(escaped.length);
   let [size, zeroCount] = [0, 0];
-  for (const value of escaped.subarray(0, -1)) {
+  for (const value of escaped) {
     if (zeroCount !== 2 || value !== escapeByte) output[size++] = value;
     zeroCount = value === 0 ? zeroCount + 1 : 0;
   }

@@ -101,19 +101,6 @@ const device = {
     postponedCallbacks = undefined;
   },
 
-  /** Republishes the tracks without encryption, as a modified client could. */
-  disableLiveKitEncryption: () => media.room.setE2EEEnabled(false),
-
-  /** Returns how many tracks of `sender` are declared to be unencrypted, and how many of those could play. */
-  countClearTracks(sender: string) {
-    const publications = [...(media.room.remoteParticipants.get(sender)?.trackPublications.values() ?? [])];
-    const clearPublications = publications.filter(({ isEncrypted }) => !isEncrypted);
-    return {
-      count: clearPublications.length,
-      desiredCount: clearPublications.filter(({ isDesired }) => isDesired).length,
-    };
-  },
-
   /** Returns the RTP payload bytes that have left, which exclude headers and padding. */
   async readSentSize(): Promise<number> {
     const publications = [...media.room.localParticipant.trackPublications.values()];

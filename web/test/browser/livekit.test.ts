@@ -176,17 +176,6 @@ for (const encryption of encryptions) {
       await waitForMedia(anna, bert);
     });
 
-    if (encryption === "keyProvider") {
-      await context.test("a track that is declared to be clear is refused", async () => {
-        const id = await callDevice(carl, "getMembershipId");
-        await callDevice(carl, "disableLiveKitEncryption");
-        await waitUntil("two refused tracks", timeoutMs, async () => {
-          const { count, desiredCount } = await callDevice(anna, "countClearTracks", id);
-          return count === 2 && desiredCount === 0;
-        });
-      });
-    }
-
     await context.test("a banned member is evicted within a second, and its token is refused", async () => {
       const id = await callDevice(carl, "getMembershipId");
       await callDevice(carl, "hideCallEnd");

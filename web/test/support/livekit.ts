@@ -23,6 +23,11 @@ export const loopbackMediaArguments = [
 
 const apiKey = "rollcall";
 
+interface Participant {
+  identity: string;
+  tracks: { sid: string }[];
+}
+
 async function findFreePorts(): Promise<{ httpPort: number; udpPort: number }> {
   const [listener, socket] = [createServer().listen(0, "127.0.0.1"), createSocket("udp4").bind(0, "127.0.0.1")];
   await Promise.all([once(listener, "listening"), once(socket, "listening")]);
@@ -32,7 +37,7 @@ async function findFreePorts(): Promise<{ httpPort: number; udpPort: number }> {
 }
 
 /** Builds both programs, which takes minutes the first time, and returns their paths. */
-async function buildLiveKit(): Promise<{ serverPath: string; gatewayPath: string }> {
+export async function buildLiveKit(): Promise<{ serverPath: string; gatewayPath: string }> {
   const { stdout } = await runCommand("make", ["--silent", "build", "livekit-server"], { cwd: repositoryRoot });
   return { serverPath: stdout.trim(), gatewayPath: join(repositoryRoot, "bin/rollcall-livekit") };
 }
@@ -41,7 +46,8 @@ async function buildLiveKit(): Promise<{ serverPath: string; gatewayPath: string
 export class LiveKitSfu {
   /** The gateway's URL. */
   url = "";
-  #serverUrl = "";
+  /** LiveKit's own URL. */
+  serverUrl = "";
   readonly #secret = randomBytes(32).toString("hex");
   /** Answers nothing. Unless it is configured with a STUN server, LiveKit tells its clients to use public ones. */
   readonly #stunSink = createSocket("udp4");
@@ -49,11 +55,12 @@ export class LiveKitSfu {
 
   private constructor(private readonly cluster: Cluster) {}
 
-  static async start(cluster: Cluster): Promise<LiveKitSfu> {
+  /** `mediaAddress` is for a network namespace of the test's own. */
+  static async start(cluster: Cluster, mediaAddress = "127.0.0.1"): Promise<LiveKitSfu> {
     const { serverPath, gatewayPath } = await buildLiveKit();
     const sfu = new LiveKitSfu(cluster);
     try {
-      await sfu.#startServer(serverPath);
+      await sfu.#startServer(serverPath, mediaAddress);
       await sfu.#startGateway(gatewayPath);
     } catch (error) {
       await sfu.stop();
@@ -72,19 +79,31 @@ export class LiveKitSfu {
     return roomId;
   }
 
-  /** Asks LiveKit itself who is connected. */
-  async listIdentities(roomId: string): Promise<string[]> {
-    const claims = { iss: apiKey, exp: Math.floor(Date.now() / 1_000) + 60, video: { roomAdmin: true, room: roomId } };
-    const parts = [{ alg: "HS256" }, claims].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"));
-    const signature = createHmac("sha256", this.#secret).update(parts.join(".")).digest("base64url");
-    const response = await fetch(`${this.#serverUrl}/twirp/livekit.RoomService/ListParticipants`, {
+  createToken(claims: object): string {
+    const parts = [{ alg: "HS256" }, { iss: apiKey, exp: Math.floor(Date.now() / 1_000) + 600, ...claims }];
+    const signedText = parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+    return `${signedText}.${createHmac("sha256", this.#secret).update(signedText).digest("base64url")}`;
+  }
+
+  /** Calls a method of LiveKit's RoomService, as its operator can. */
+  callApi(roomId: string, method: string, request: object = {}): Promise<Response> {
+    const token = this.createToken({ video: { roomAdmin: true, room: roomId } });
+    return fetch(`${this.serverUrl}/twirp/livekit.RoomService/${method}`, {
       method: "POST",
-      headers: { Authorization: `Bearer ${parts.join(".")}.${signature}`, "Content-Type": "application/json" },
-      body: JSON.stringify({ room: roomId }),
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+      body: JSON.stringify({ room: roomId, ...request }),
     });
+  }
+
+  /** Asks LiveKit itself who is connected. */
+  async listParticipants(roomId: string): Promise<Participant[]> {
+    const response = await this.callApi(roomId, "ListParticipants");
     assert.ok(response.ok, `ListParticipants answered ${response.status}`);
-    const { participants } = (await response.json()) as { participants: { identity: string }[] };
-    return participants.map(({ identity }) => identity);
+    return ((await response.json()) as { participants: Participant[] }).participants;
+  }
+
+  async listIdentities(roomId: string): Promise<string[]> {
+    return (await this.listParticipants(roomId)).map(({ identity }) => identity);
   }
 
   signalGateway(signal: NodeJS.Signals): void {
@@ -97,7 +116,7 @@ export class LiveKitSfu {
     for (const child of this.#children.toReversed()) if (child.kill("SIGKILL")) await once(child, "exit");
   }
 
-  async #startServer(path: string): Promise<void> {
+  async #startServer(path: string, mediaAddress: string): Promise<void> {
     await once(this.#stunSink.bind(0, "127.0.0.1"), "listening");
     const { httpPort, udpPort } = await findFreePorts();
     const config = {
@@ -105,28 +124,29 @@ export class LiveKitSfu {
       bind_addresses: ["127.0.0.1"],
       keys: { [apiKey]: this.#secret },
       logging: { level: "error" },
+      room: { enable_remote_unmute: true },
       rtc: {
-        node_ip: "127.0.0.1",
+        node_ip: mediaAddress,
         use_external_ip: false,
         use_ice_lite: true,
         tcp_port: 0,
         udp_port: udpPort,
         enable_loopback_candidate: true,
-        ips: { includes: ["127.0.0.1/32"] },
+        ips: { includes: [`${mediaAddress}/32`] },
         stun_servers: [`127.0.0.1:${this.#stunSink.address().port}`],
       },
     };
     const env = { ...process.env, LIVEKIT_CONFIG: JSON.stringify(config) };
     this.#children.push(spawn(path, { env, stdio: ["ignore", "ignore", "inherit"] }));
-    this.#serverUrl = `http://127.0.0.1:${httpPort}`;
-    await this.#waitUntilReady(this.#serverUrl);
+    this.serverUrl = `http://127.0.0.1:${httpPort}`;
+    await this.#waitUntilReady(this.serverUrl);
   }
 
   async #startGateway(path: string): Promise<void> {
     const { url, config_file } = this.cluster.getServer(0);
     const { stdout } = await runCommand(join(path, "../rollcall"), ["token", "--roster", "--config", config_file]);
     const env = { LIVEKIT_API_KEY: apiKey, LIVEKIT_API_SECRET: this.#secret, ROLLCALL_ROSTER_TOKEN: stdout.trim() };
-    const child = spawn(path, ["--server", url, "--livekit-url", this.#serverUrl, "--listen", "127.0.0.1:0"], {
+    const child = spawn(path, ["--server", url, "--livekit-url", this.serverUrl, "--listen", "127.0.0.1:0"], {
       env: { ...process.env, ...env },
       stdio: ["ignore", "pipe", "inherit"],
     });

@@ -3,7 +3,7 @@ import { getTrack } from "../../../src/keyring/media-key.js";
 import { decodeHeader } from "../../../src/sframe.js";
 import type { AudioVideo, Playback, Source } from "./audio-video.js";
 import type { MediaConnection } from "./forwarder.js";
-import { captureMicrophone } from "./microphone.js";
+import { captureMicrophone, loadCaptureWorklet } from "./microphone.js";
 import { sampleRate, voiceTrack } from "./voice-format.js";
 import { VoicePlayer } from "./voice-player.js";
 
@@ -23,8 +23,9 @@ export function isVoiceFrame({ data }: Frame): boolean {
 export class ForwarderVoice implements AudioVideo {
   readonly sources: Source[] = isSupported ? ["microphone"] : [];
   failure = "";
-  /** Created for the first sound, because it keeps an audio thread busy. */
-  #context: AudioContext | undefined;
+  /** Suspended until the first sound, because it keeps an audio thread busy. */
+  readonly #context = new AudioContext({ sampleRate });
+  #workletLoad: Promise<void>;
   readonly #players = new Map<MembershipId, VoicePlayer>();
   #capture: AbortController | undefined;
   #isClosed = false;
@@ -32,14 +33,19 @@ export class ForwarderVoice implements AudioVideo {
   constructor(
     private readonly call: Call,
     private readonly connection: MediaConnection,
-  ) {}
+  ) {
+    this.#context.suspend().catch(console.warn);
+    // The node that has served the page may be lost before its user speaks.
+    this.#workletLoad = isSupported ? loadCaptureWorklet(this.#context) : Promise.resolve();
+    this.#workletLoad.catch(() => undefined);
+  }
 
   get isPlaybackBlocked(): boolean {
-    return (this.#players.size > 0 || this.isCapturing("microphone")) && this.#context?.state !== "running";
+    return (this.#players.size > 0 || this.isCapturing("microphone")) && this.#context.state !== "running";
   }
 
   resumePlayback(): void {
-    this.#getContext().resume().catch(console.warn);
+    this.#context.resume().catch(console.warn);
   }
 
   handleFrame(frame: Frame): void {
@@ -57,15 +63,17 @@ export class ForwarderVoice implements AudioVideo {
   async setCapturing(source: Source, isEnabled: boolean): Promise<void> {
     if (source !== "microphone") return;
     this.#capture?.abort();
-    if (!isEnabled) return;
+    if (!isEnabled || this.#isClosed) return;
     const capture = (this.#capture = new AbortController());
     this.resumePlayback();
-    await captureMicrophone(this.#getContext(), capture, (packet) => void this.#sendPacket(packet)).catch(
-      (error: unknown) => {
-        capture.abort();
-        throw error;
-      },
-    );
+    try {
+      await (this.#workletLoad = this.#workletLoad.catch(() => loadCaptureWorklet(this.#context)));
+      if (capture.signal.aborted) return;
+      await captureMicrophone(this.#context, capture, (packet) => void this.#sendPacket(packet));
+    } catch (error) {
+      capture.abort();
+      throw error;
+    }
   }
 
   listPlaybacks(): Map<MembershipId, Playback> {
@@ -79,11 +87,7 @@ export class ForwarderVoice implements AudioVideo {
     this.#capture?.abort();
     for (const player of this.#players.values()) player.close();
     this.#players.clear();
-    this.#context?.close().catch(console.warn);
-  }
-
-  #getContext(): AudioContext {
-    return (this.#context ??= new AudioContext({ sampleRate }));
+    this.#context.close().catch(console.warn);
   }
 
   async #sendPacket(packet: Bytes): Promise<void> {
@@ -98,8 +102,10 @@ export class ForwarderVoice implements AudioVideo {
       return;
     }
     this.#removeIdlePlayers();
-    if (!this.#players.has(sender) && this.#players.size < maxPlayerCount)
-      this.#players.set(sender, new VoicePlayer(this.#getContext()));
+    if (!this.#players.has(sender) && this.#players.size < maxPlayerCount) {
+      this.resumePlayback();
+      this.#players.set(sender, new VoicePlayer(this.#context));
+    }
     this.#players.get(sender)?.addPacket(packet);
   }
 

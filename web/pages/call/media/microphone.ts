@@ -3,13 +3,26 @@ import { captureProcessorName, frameDurationMs, frameSampleCount, opusFormat, sa
 
 const bitrate = 24_000;
 
-/** Passes Opus packets of the microphone to `handlePacket` until `capture` aborts. A lost microphone aborts it. */
+let failedLoadCount = 0;
+
+/** A context remembers the failure of a URL, so each retry has its own. */
+export async function loadCaptureWorklet(context: AudioContext): Promise<void> {
+  const query = failedLoadCount > 0 ? `?retry=${failedLoadCount}` : "";
+  await context.audioWorklet.addModule(`capture-worklet.js${query}`).catch((cause: unknown) => {
+    failedLoadCount++;
+    throw new Error("the page could not load its audio code from the server", { cause });
+  });
+}
+
+/**
+ * Passes Opus packets of the microphone to `handlePacket` until `capture` aborts. A lost microphone aborts it.
+ * `context` must have loaded the capture worklet.
+ */
 export async function captureMicrophone(
   context: AudioContext,
   capture: AbortController,
   handlePacket: (packet: Bytes) => void,
 ): Promise<void> {
-  await context.audioWorklet.addModule("capture-worklet.js");
   const stream = await navigator.mediaDevices.getUserMedia({ audio: { echoCancellation: true, channelCount: 1 } });
   const addCleanup = (cleanup: () => void) =>
     capture.signal.aborted ? cleanup() : capture.signal.addEventListener("abort", cleanup);

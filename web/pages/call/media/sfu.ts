@@ -1,7 +1,7 @@
 // Sound and pictures through LiveKit. The page loads this module only in a room whose sfu_url names a gateway.
 
 import type { Call, MembershipId } from "@rollcall/client";
-import { ConnectionState, type Participant, RoomEvent, Track } from "livekit-client";
+import { ConnectionState, type Participant, ParticipantEvent, RoomEvent, Track } from "livekit-client";
 import { attachLiveKit, type LiveKitAttachment } from "../../../src/livekit.js";
 import type { AudioVideo, Playback, Source } from "./audio-video.js";
 import { SoundMeter } from "./sound-meter.js";
@@ -25,6 +25,10 @@ export class SfuMedia implements AudioVideo {
       .on(RoomEvent.Connected, () => (this.#lastError = ""))
       .on(RoomEvent.TrackSubscribed, (track) => track.kind === Track.Kind.Audio && track.attach())
       .on(RoomEvent.TrackUnsubscribed, (track) => track.detach());
+    // The SFU can mute a device, and LiveKit mutes one that fails.
+    this.#attachment.room.localParticipant.on(ParticipantEvent.TrackMuted, ({ source }) => {
+      void this.setCapturing(source === Track.Source.Camera ? "camera" : "microphone", false);
+    });
   }
 
   get failure(): string {
@@ -49,7 +53,7 @@ export class SfuMedia implements AudioVideo {
   setCapturing(source: Source, isEnabled: boolean): Promise<void> {
     this.#selection[source] = isEnabled;
     if (isEnabled) this.#lastError = "";
-    this.#attachment.setDevices({ ...this.#selection });
+    this.#attachment.setDevices({ [source]: isEnabled });
     return Promise.resolve();
   }
 

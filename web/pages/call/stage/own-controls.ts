@@ -49,7 +49,8 @@ export class OwnControls {
     const isEnabled = !audioVideo.isCapturing(source);
     if (isEnabled && this.context.isMutedByUser) this.setMuted(false);
     await audioVideo.setCapturing(source, isEnabled).catch((error: unknown) => {
-      const advice = `Allow this site to use the ${source}, and check that no other program has it.`;
+      const deviceAdvice = `Allow this site to use the ${source}, and check that no other program has it.`;
+      const advice = error instanceof DOMException ? deviceAdvice : "Try again.";
       throw new NoticeError({ text: `The ${source} did not start: ${convertToError(error).message}. ${advice}` });
     });
   }

@@ -1,0 +1,204 @@
+// The page of livekit-devices.test.ts: one device, and a checker that sees each capture and each RTP sender.
+
+import { type Call, Client } from "@rollcall/client";
+import { attachLiveKit, type LiveKitAttachment } from "@rollcall/client/livekit";
+import { CriticalTimers, RoomEvent, type SimulationScenario, Track } from "livekit-client";
+
+import { Deferred } from "../../src/events.js";
+
+export type Source = "camera" | "microphone";
+/** The ways in which an application turns a device on or off. The last two only turn it off. */
+export type Method = "setDevices" | "setEnabled" | "unpublishTrack" | "mute";
+
+const getSource = ({ kind }: MediaStreamTrack): Source => (kind === "audio" ? "microphone" : "camera");
+const isLive = ({ readyState }: MediaStreamTrack) => readyState === "live";
+
+let call: Call;
+let media: LiveKitAttachment;
+/** The application's latest call for each device. LiveKit's `mute` may keep a disabled track. */
+const selection: Record<Source, "on" | "off" | "muted"> = { camera: "off", microphone: "off" };
+const violations = new Set<string>();
+const captures: MediaStreamTrack[] = [];
+const connections: RTCPeerConnection[] = [];
+/** Each request for a device waits for it, as for a prompt. */
+let prompt = new Deferred<void>();
+prompt.resolve();
+let pendingRequestCount = 0;
+let hasHeldOffer = false;
+let heldMessages: (() => unknown)[] | undefined;
+
+const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+navigator.mediaDevices.getUserMedia = async (constraints) => {
+  const source = constraints?.audio ? "microphone" : "camera";
+  if (selection[source] === "off") violations.add(`the ${source} is requested while it is off`);
+  pendingRequestCount++;
+  try {
+    await prompt.promise;
+    const stream = await (source === "camera" ? captureCanvas() : getUserMedia(constraints));
+    captures.push(...stream.getTracks());
+    return stream;
+  } finally {
+    pendingRequestCount--;
+  }
+};
+
+/** Chromium's fake camera can stop delivering frames when it is closed and opened in quick succession. */
+function captureCanvas(): Promise<MediaStream> {
+  const canvas = Object.assign(document.createElement("canvas"), { width: 160, height: 90 });
+  const stream = canvas.captureStream();
+  const timer = setInterval(() => {
+    canvas.getContext("2d")?.fillRect(160 * Math.random(), 0, 1, 90);
+    if (!stream.active) clearInterval(timer);
+  }, 100);
+  for (const track of stream.getTracks()) track.applyConstraints = () => Promise.resolve();
+  return Promise.resolve(stream);
+}
+
+window.RTCPeerConnection = class extends RTCPeerConnection {
+  constructor(configuration?: RTCConfiguration) {
+    super(configuration);
+    connections.push(this);
+  }
+};
+
+function checkSenders(): void {
+  for (const { track } of connections.flatMap((connection) => connection.getSenders())) {
+    if (!track?.enabled || !isLive(track) || track.label === "screen") continue;
+    if (selection[getSource(track)] !== "on") violations.add(`the ${getSource(track)} is sent while it is off`);
+  }
+}
+setInterval(checkSenders, 5);
+
+const device = {
+  async joinCall(serverUrl: string, token: string, roomId: string): Promise<string> {
+    call = await new Client({ serverUrl, token, deviceId: "browser" }).join(roomId, { isSender: true });
+    media = attachLiveKit(call, {
+      connectOptions: { rtcConfig: { iceServers: [] } },
+      roomOptions: { publishDefaults: { dtx: false } },
+      onError: () => undefined,
+    });
+    media.room.on(RoomEvent.TrackSubscribed, (track) => track.attach());
+    await media.waitConnected();
+    return call.getMembershipId() ?? "";
+  },
+
+  async select(source: Source, isOn: boolean, method: Method = "setDevices"): Promise<void> {
+    const { localParticipant } = media.room;
+    const trackSource = source === "camera" ? Track.Source.Camera : Track.Source.Microphone;
+    const track = localParticipant.getTrackPublication(trackSource)?.track;
+    if (isOn) selection[source] = "on";
+    if (method === "setDevices") media.setDevices({ [source]: isOn });
+    else if (isOn || method === "setEnabled" || !track) {
+      const name = source === "camera" ? "setCameraEnabled" : "setMicrophoneEnabled";
+      localParticipant[name](isOn).catch(() => undefined);
+    } else if (method === "unpublishTrack") localParticipant.unpublishTrack(track).catch(() => undefined);
+    else {
+      await track.mute();
+      selection[source] = "muted";
+      return;
+    }
+    if (!isOn) selection[source] = "off";
+    checkSenders();
+  },
+
+  async selectAll(isOn: boolean, method?: Method): Promise<void> {
+    await Promise.all([device.select("camera", isOn, method), device.select("microphone", isOn, method)]);
+  },
+
+  /** Turns the devices off while a full reconnection has taken their publications away. */
+  async turnOffInReconnection(method: Method): Promise<void> {
+    const unpublication = new Promise((resolve) => media.room.once(RoomEvent.LocalTrackUnpublished, resolve));
+    const reconnection = new Promise<void>((resolve) => media.room.once(RoomEvent.Reconnected, resolve));
+    await media.room.simulateScenario("full-reconnect");
+    await unpublication;
+    await device.selectAll(false, method);
+    await reconnection;
+  },
+
+  async hangUp(method: "leave" | "close" | "disconnect"): Promise<void> {
+    selection.camera = selection.microphone = "off";
+    if (method === "leave") call.leave().catch(() => undefined);
+    else void (method === "close" ? media.close() : media.room.disconnect());
+    // The call runs its listeners in a microtask.
+    await Promise.resolve();
+    checkSenders();
+  },
+
+  async shareScreen(): Promise<void> {
+    const [track] = (await captureCanvas()).getTracks();
+    if (!track) throw new Error("the canvas has no track");
+    captures.push(Object.defineProperty(track, "label", { value: "screen" }));
+    await media.room.localParticipant.publishTrack(track, { source: Track.Source.ScreenShare });
+  },
+
+  /** Closes the signalling connection, and resolves when the room has lost it. No other opens until `unblock`. */
+  async blockSignalling(): Promise<void> {
+    const { client } = media.room.engine;
+    const reconnect = client.reconnect.bind(client);
+    prompt = new Deferred();
+    client.reconnect = (...input) => prompt.promise.then(() => reconnect(...input));
+    const loss = new Promise<void>((resolve) => media.room.once(RoomEvent.SignalReconnecting, resolve));
+    client.ws?.close({});
+    await loss;
+  },
+
+  /** Delays the signalling messages to the SFU, from the next one of the type `firstType` on. */
+  holdPublications(firstType: "addTrack" | "offer" = "addTrack"): void {
+    const client = media.room.engine.client as unknown as { sendRequest(message: { case: string }): Promise<void> };
+    const sendRequest = client.sendRequest.bind(client);
+    const held: (() => unknown)[] = (heldMessages = []);
+    client.sendRequest = async (message) => {
+      if (heldMessages !== held || (held.length === 0 && message.case !== firstType)) return sendRequest(message);
+      held.push(() => sendRequest(message));
+      hasHeldOffer ||= message.case === "offer";
+    };
+  },
+
+  releasePublications(): void {
+    for (const send of heldMessages ?? []) send();
+    heldMessages = undefined;
+  },
+
+  /** LiveKit's client waits 10 s for the answer to a refused publication. Without that timer, it waits for ever. */
+  removePublicationTimeout(): void {
+    const startTimer = CriticalTimers.setTimeout;
+    CriticalTimers.setTimeout = (callback, delayMs, ...input) =>
+      startTimer(callback, delayMs === 10_000 ? 1e9 : delayMs, ...input);
+  },
+
+  blockPrompts(): void {
+    const previous = prompt;
+    prompt = new Deferred();
+    void prompt.promise.then(previous.resolve);
+  },
+
+  unblock: () => prompt.resolve(),
+  simulate: (scenario: SimulationScenario) => void media.room.simulateScenario(scenario).catch(() => undefined),
+
+  getStatus: () => ({
+    roomState: media.room.state as string,
+    canPublish: media.room.localParticipant.permissions?.canPublish ?? false,
+    pendingRequestCount,
+    hasHeldOffer,
+    capturedSources: captures.filter(isLive).map(getSource).sort(),
+    violations: [...violations],
+  }),
+
+  /** Returns the decoded video frames and audio samples of `sender`. */
+  async readReception(sender: string): Promise<number[]> {
+    const participant = media.room.remoteParticipants.get(sender);
+    const counts = [Track.Source.Camera, Track.Source.Microphone].map(async (source) => {
+      let count = 0;
+      const reports = await participant?.getTrackPublication(source)?.track?.receiver?.getStats();
+      reports?.forEach((report: Partial<Record<string, number>> & RTCStats) => {
+        if (report.type !== "inbound-rtp") return;
+        count = report.framesDecoded ?? (report.totalSamplesReceived ?? 0) - (report.concealedSamples ?? 0);
+      });
+      return count;
+    });
+    return Promise.all(counts);
+  },
+};
+
+export type Device = typeof device;
+Object.assign(window, { device });
