@@ -47,6 +47,7 @@ func ParseGuestURL(text string) (GuestURL, error) {
 
 // RedeemGuestLink creates a guest with a name, and retries until the server answers or ctx ends. options are those of NewServices,
 // without ServerURL and Token. Each redemption is a new guest, who must knock again. A refusal is a *ServerError with a Denial.
+// If a link with max_uses cannot save its use, the error has a result for FindUnsavedReceipt, and nothing is used.
 func RedeemGuestLink(ctx context.Context, options Options, link GuestURL, name string) (*pb.RedeemGuestLinkResponse, error) {
 	options.ServerURL, options.Token = link.ServerURL, NewStaticToken("")
 	services, err := NewServices(options)
@@ -109,7 +110,7 @@ func retryRequest[Request, Response any](ctx context.Context, send func(context.
 			return nil, err
 		}
 		if refusal := findRefusal(err); refusal != nil {
-			err, delay, isRetryable = refusal, delay+refusal.RetryAfter, refusal.isRetryable()
+			err, delay, isRetryable = refusal, delay+refusal.RetryAfter, refusal.isRetryable() && refusal.UnsavedReceipt == nil
 		}
 		if ctx.Err() != nil {
 			return nil, ctx.Err()

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // A Connect stream is a series of envelopes. Each has a byte of flags, a 4-byte length and a payload.
@@ -24,6 +26,19 @@ func convertTransportError(ctx context.Context, err error) error {
 		return err
 	}
 	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+// FindUnsavedReceipt returns nil unless err, the error of a request, says that a restriction is in force on the server but not saved on its
+// mirrors yet. That is no refusal. Repeat the request until it succeeds: the SDK does not. The receipt names the missing mirrors.
+func FindUnsavedReceipt(err error) *pb.Receipt {
+	answer, isDecoded := errors.AsType[*ServerError](err)
+	if !isDecoded {
+		answer = findRefusal(err)
+	}
+	if answer == nil {
+		return nil
+	}
+	return answer.UnsavedReceipt
 }
 
 func isStream(response *http.Response) bool {

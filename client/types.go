@@ -149,12 +149,14 @@ func decodeDenial(encoded *pb.Denial) Denial {
 	return Denial{Cause: encoded.GetCause(), ModeratorID: encoded.GetModeratorId(), Reason: encoded.GetReason()}
 }
 
-// ServerError is a refusal by the home server. The SDK retries the retryable codes by itself.
+// ServerError is a refusal by the home server. The SDK retries the retryable codes by itself, unless the error has an UnsavedReceipt.
 type ServerError struct {
 	Code       pb.ErrorCode
 	Message    string
 	RetryAfter time.Duration
 	Denial     Denial
+	// UnsavedReceipt is the result of FindUnsavedReceipt.
+	UnsavedReceipt *pb.Receipt
 }
 
 func (e *ServerError) Error() string { return fmt.Sprintf("%s (%v)", e.Message, e.Code) }
@@ -168,5 +170,6 @@ func decodeError(encoded *pb.Error) *ServerError {
 	return &ServerError{
 		Code: encoded.GetCode(), Message: encoded.GetMessage(),
 		RetryAfter: time.Duration(encoded.GetRetryAfterMs()) * time.Millisecond, Denial: decodeDenial(encoded.GetDenial()),
+		UnsavedReceipt: encoded.GetUnsavedReceipt(),
 	}
 }

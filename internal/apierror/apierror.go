@@ -20,6 +20,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Denial is nil, or has the details of FORBIDDEN.
 	Denial *pb.Denial
+	// UnsavedReceipt is set by NewUnsaved.
+	UnsavedReceipt *pb.Receipt
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -34,6 +36,11 @@ func NewRetryable(code pb.ErrorCode, retryAfter time.Duration, format string, ar
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...), RetryAfter: retryAfter}
 }
 
+// NewUnsaved returns the retryable answer to a request that needs a write quorum, and whose receipt has missing_mirrors.
+func NewUnsaved(receipt *pb.Receipt, format string, arguments ...any) *Error {
+	return &Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: fmt.Sprintf(format, arguments...), RetryAfter: time.Second, UnsavedReceipt: receipt}
+}
+
 // WithDenial returns a copy of e that has denial.
 func (e Error) WithDenial(denial *pb.Denial) *Error {
 	e.Denial = denial
@@ -42,7 +49,10 @@ func (e Error) WithDenial(denial *pb.Denial) *Error {
 
 // Decode is the inverse of Encode.
 func Decode(encoded *pb.Error) *Error {
-	return &Error{Code: encoded.GetCode(), Message: encoded.GetMessage(), RetryAfter: time.Duration(encoded.GetRetryAfterMs()) * time.Millisecond, Denial: encoded.GetDenial()}
+	return &Error{
+		Code: encoded.GetCode(), Message: encoded.GetMessage(), RetryAfter: time.Duration(encoded.GetRetryAfterMs()) * time.Millisecond,
+		Denial: encoded.GetDenial(), UnsavedReceipt: encoded.GetUnsavedReceipt(),
+	}
 }
 
 // Encode returns the wire form of err. An error that wraps no Error is INTERNAL.
@@ -50,6 +60,7 @@ func Encode(err error) *pb.Error {
 	encoded := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_INTERNAL, Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}
 	if known, ok := errors.AsType[*Error](err); ok {
 		encoded.Code, encoded.RetryAfterMs, encoded.Denial = known.Code, uint32(known.RetryAfter.Milliseconds()), known.Denial
+		encoded.UnsavedReceipt = known.UnsavedReceipt
 	}
 	return encoded
 }

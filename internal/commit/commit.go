@@ -43,7 +43,8 @@ type Mirror interface {
 	// MarkDurable reports that the records up to index are on this server's disk.
 	MarkDurable(index uint64)
 	// NotifyMirrored calls notify once a mirror, or with needsQuorum a write quorum, has the records up to index, or no further one is reachable.
-	NotifyMirrored(index uint64, needsQuorum bool, notify func(isMirrored bool))
+	// missingMirrors is empty if isMirrored is set, or if the server has no peer.
+	NotifyMirrored(index uint64, needsQuorum bool, notify func(isMirrored bool, missingMirrors []string))
 }
 
 // Options are the dependencies of a Pipeline.
@@ -97,7 +98,7 @@ type Batch struct {
 
 type pendingReceipt struct {
 	needsQuorum bool
-	notify      func(isMirrored bool)
+	notify      func(isMirrored bool, missingMirrors []string)
 }
 
 // New returns a Pipeline with an empty batch.
@@ -173,9 +174,9 @@ func (p *Pipeline) AddEffect(effect func()) { p.open.effects = append(p.open.eff
 
 // AddReceipt calls acknowledge once the open batch is mirrored, or durable with too few mirrors reachable. needsQuorum is set for
 // a write that may end someone's access: every start then hears one of its copies. A join needs only one copy.
-func (p *Pipeline) AddReceipt(eventID []byte, needsQuorum bool, acknowledge func(*pb.Receipt)) {
-	p.open.receipts = append(p.open.receipts, pendingReceipt{needsQuorum, func(isMirrored bool) {
-		acknowledge(&pb.Receipt{EventId: eventID, IsMirrored: isMirrored})
+func (p *Pipeline) AddReceipt(eventID []byte, needsQuorum bool, acknowledge func(receipt *pb.Receipt, missingMirrors []string)) {
+	p.open.receipts = append(p.open.receipts, pendingReceipt{needsQuorum, func(isMirrored bool, missingMirrors []string) {
+		acknowledge(&pb.Receipt{EventId: eventID, IsMirrored: isMirrored}, missingMirrors)
 	}})
 }
 

@@ -53,7 +53,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		e.loop.GetWrites().SetRemovalPending(effect.Removal, effect.IsPending)
 	case call.Acknowledge:
 		if link := e.edges[effect.Edge]; link != nil {
-			e.loop.Pipeline.AddReceipt(effect.EventID, effect.IsLeave, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
+			e.loop.Pipeline.AddReceipt(effect.EventID, effect.IsLeave, func(receipt *pb.Receipt, _ []string) { link.sendReceipt(effect, receipt) })
 		}
 	case call.PushAbsences:
 		e.replication.PushAbsences(e.rooms.Loaded[effect.Room.ID].Room, effect.Absences)

@@ -143,7 +143,7 @@ func (absentMirror) RecordLostEvent(time.Time)                          {}
 func (absentMirror) RecordLoss(*store.Batch)                            {}
 func (absentMirror) ClearLoss(*store.Batch)                             {}
 func (absentMirror) MarkDurable(uint64)                                 {}
-func (absentMirror) NotifyMirrored(_ uint64, _ bool, notify func(bool)) { notify(false) }
+func (absentMirror) NotifyMirrored(_ uint64, _ bool, notify func(bool, []string)) { notify(false, nil) }
 
 // start runs the server on its disk and connects it to every running server.
 func (s *testServer) start() { s.startIncarnation(NewIncarnation()) }

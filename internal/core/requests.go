@@ -18,7 +18,16 @@ import (
 type requestHost struct{ *Engine }
 
 func (e requestHost) Write(ctx context.Context, start func(finish func(*event.Event, error))) (*pb.Receipt, error) {
-	receipts := make(chan *pb.Receipt, 1)
+	receipt, _, err := e.WriteToQuorum(ctx, start)
+	return receipt, err
+}
+
+func (e requestHost) WriteToQuorum(ctx context.Context, start func(finish func(*event.Event, error))) (_ *pb.Receipt, missingMirrors []string, _ error) {
+	type result struct {
+		receipt        *pb.Receipt
+		missingMirrors []string
+	}
+	results := make(chan result, 1)
 	err := e.runRequest(ctx, writeLane, func(finish func(error)) {
 		if err := e.rooms.CheckReady(); err != nil {
 			finish(err)
@@ -35,15 +44,16 @@ func (e requestHost) Write(ctx context.Context, start func(finish func(*event.Ev
 				e.calls.SetRemovalEpoch(committed, writeepoch.GetEpoch(ctx))
 			}
 			if err == nil {
-				e.loop.Pipeline.AddReceipt(eventID, needsQuorum(committed), func(receipt *pb.Receipt) { receipts <- receipt })
+				e.loop.Pipeline.AddReceipt(eventID, needsQuorum(committed), func(receipt *pb.Receipt, missingMirrors []string) { results <- result{receipt, missingMirrors} })
 			}
 			finish(err)
 		})
 	})
 	if err != nil {
-		return nil, e.confirmRefusal(ctx, err)
+		return nil, nil, e.confirmRefusal(ctx, err)
 	}
-	return receive(ctx, e.Engine, receipts)
+	received, err := receive(ctx, e.Engine, results)
+	return received.receipt, received.missingMirrors, err
 }
 
 // needsQuorum reports whether the receipt of an API write needs a write quorum of mirrors. Only a room's creation and a user's

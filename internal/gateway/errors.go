@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -62,8 +63,24 @@ type errorInterceptor struct{ gateway *Gateway }
 func (i errorInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		return response, i.convertError(err)
+		if err == nil {
+			err = checkReceipt(response.Any())
+		}
+		if err != nil {
+			return nil, i.convertError(err)
+		}
+		return response, nil
 	}
+}
+
+// checkReceipt fails if response answers a restriction that is not saved (P1). Its handler has run as for a success, since the restriction is in force.
+func checkReceipt(response any) error {
+	write, isWrite := response.(interface{ GetReceipt() *pb.Receipt })
+	if !isWrite || len(write.GetReceipt().GetMissingMirrors()) == 0 {
+		return nil
+	}
+	return apierror.NewUnsaved(write.GetReceipt(), "in force here, not saved yet: the change has not reached the mirrors %s, and would be lost with this server's disk; repeat the request until it succeeds",
+		strings.Join(write.GetReceipt().GetMissingMirrors(), ", "))
 }
 
 func (i errorInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {

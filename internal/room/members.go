@@ -44,6 +44,17 @@ func (g *Graph) ReadMemberPage(list *MemberList) (isComplete bool, err error) {
 	return list.next == g.keys.Len(), nil
 }
 
+// HasHadSecondUser reports whether any user but the creator has an accepted member event. Attendees count through their server user.
+func (g *Graph) HasHadSecondUser() bool {
+	for key := range g.keys.Len() {
+		g.countStep()
+		if latest := g.keys.At(key).latest; latest != noNode && g.nodes.At(latest).kind == kindMember && g.getKeyName(key) != g.creator {
+			return true
+		}
+	}
+	return false
+}
+
 // AddAttendee lists userID as joined, unless it has a membership. It must follow the last page.
 func (l *MemberList) AddAttendee(userID string) {
 	l.members = append(l.members, &pb.RoomMember{UserId: userID, Membership: membershipJoin})

@@ -159,5 +159,11 @@ func (s *Setting) parseValue(text string) (*pb.RoomSetting, error) {
 	return content, nil
 }
 
+// ParseNumber returns what Settings.GetNumber does after a change to text, or the default if text is invalid.
+func (s *Setting) ParseNumber(text string) int64 {
+	content, _ := s.parseValue(text) // It is nil after a failure.
+	return s.getNumber(content)
+}
+
 // getSettingNumber returns the level or the number in content, or 0.
 func getSettingNumber(content *pb.RoomSetting) int64 { return content.GetLevel() + content.GetNumber() }

@@ -34,7 +34,7 @@ func (t *Table) admitSuspendedWrite(ctx context.Context, userID string, denial e
 		if mayRecord {
 			previous = t.RaiseWriteValue(digest, value)
 		} else {
-			previous = t.readWriteValue(digest)
+			previous = t.ReadWriteValue(digest)
 		}
 		hasNewValue = hasNewValue || value > previous
 		return previous
@@ -47,7 +47,8 @@ func (t *Table) admitSuspendedWrite(ctx context.Context, userID string, denial e
 	return err
 }
 
-func (t *Table) readWriteValue(digest writeepoch.Digest) uint64 {
+// ReadWriteValue returns 0 for an absent digest.
+func (t *Table) ReadWriteValue(digest writeepoch.Digest) uint64 {
 	value, err := t.options.GetStore().ReadWriteValue(digest[:])
 	t.options.CheckStore(err)
 	return value

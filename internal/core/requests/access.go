@@ -14,6 +14,9 @@ import (
 
 // SetAccess suspends a local user or revokes one device, or lifts that.
 func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.Receipt, error) {
+	if request.IsDenied {
+		ctx = s.describeDenial(request.UserId, request.DeviceId).attachTo(ctx)
+	}
 	var result *pb.ModerationResult
 	receipt, err := s.commitRequest(ctx, func() (_ *event.Event, err error) {
 		if err := s.rooms.Deferred.RequireNone(); err != nil {

@@ -14,11 +14,6 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// commitRequest runs change in an iteration of a ready server, and waits for the receipt of the event that it returns, which may be nil.
-func (s *Service) commitRequest(ctx context.Context, change func() (*event.Event, error)) (*pb.Receipt, error) {
-	return s.host.Write(ctx, func(finish func(*event.Event, error)) { finish(change()) })
-}
-
 // findMemberRoom is like findJoinedRoom, but returns a busy error until the room's resolved state includes every
 // acknowledged event, and the other servers' call entries have arrived.
 func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
@@ -202,8 +197,13 @@ var anyRelation = []pb.RoomMembership{
 // resolveTarget.
 func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID string, action MemberAction, reason string) (*pb.Receipt, error) {
 	relations := anyRelation
-	if action == ActionUnban {
+	switch {
+	case action == ActionUnban:
 		relations = []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
+	case action == ActionBan:
+		ctx = s.describeBan(roomID, userID, typedID, reason).attachTo(ctx)
+	case action.intent == pb.Intent_INTENT_KICK && typedID != userID:
+		ctx = s.describeKick(roomID, userID, typedID, reason).attachTo(ctx)
 	}
 	return s.commitModeration(ctx, roomID, userID, typedID, relations, func(r *Room, targetID string) (*pb.Event, error) {
 		if revocation := r.buildBanRevocation(targetID); revocation != nil && action == ActionUnban && r.GetState().GetMembership(targetID) != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
@@ -240,6 +240,9 @@ func (s *Service) SetRoomName(ctx context.Context, roomID, userID, name string) 
 
 // SetJoinRule locks or unlocks a room.
 func (s *Service) SetJoinRule(ctx context.Context, roomID, userID string, joinRule pb.JoinRule) (*pb.Receipt, error) {
+	if joinRule == pb.JoinRule_JOIN_RULE_INVITE {
+		ctx = s.describeLock(roomID, userID).attachTo(ctx)
+	}
 	return s.commitControl(ctx, roomID, userID, func(r *Room) (_ *pb.Event, err error) {
 		rules := &pb.JoinRules{JoinRule: joinRule}
 		if joinRule == pb.JoinRule_JOIN_RULE_INVITE && r.isModerator(userID) {
@@ -251,6 +254,7 @@ func (s *Service) SetJoinRule(ctx context.Context, roomID, userID string, joinRu
 
 // SetPowerLevel changes the level of the user typedID.
 func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID string, level int64) (*pb.Receipt, error) {
+	ctx = s.describeDemotion(roomID, userID, typedID, level).attachTo(ctx)
 	return s.commitModeration(ctx, roomID, userID, typedID, anyRelation, func(r *Room, targetID string) (*pb.Event, error) {
 		body := r.GetState().BuildLevelChange(targetID, level)
 		switch err := r.getOwnership().CheckLevelChange(userID, targetID, level); {
@@ -272,6 +276,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 		return s.hangUpOwnDevice(ctx, roomID, userID, deviceID)
 	}
 	if typedID != "" {
+		ctx = s.describeRemoval(roomID, userID, typedID, deviceID).attachTo(ctx)
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
 		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {
 			if targetID == userID && !r.isModerator(userID) {

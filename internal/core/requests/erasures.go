@@ -13,7 +13,7 @@ import (
 // EraseUser starts the erasure of the local users userIDs. newestEventMs is the timestamp of the newest of their
 // stored events.
 func (s *Service) EraseUser(ctx context.Context, userIDs []string, newestEventMs int64) (*pb.Receipt, error) {
-	return s.commitRequest(ctx, func() (*event.Event, error) {
+	return s.commitRequest(s.describeErasure(userIDs, newestEventMs).attachTo(ctx), func() (*event.Event, error) {
 		if err := s.rooms.Deferred.RequireNone(); err != nil {
 			return nil, err
 		}

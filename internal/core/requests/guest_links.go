@@ -94,7 +94,7 @@ func (q *GuestRequests) ListLinks(ctx context.Context, roomID, userID string) (l
 // RevokeLink also ends the knocks of the link's guests.
 func (q *GuestRequests) RevokeLink(ctx context.Context, roomID, userID, linkID string) (*pb.Receipt, error) {
 	table := q.service.rooms
-	return q.service.commitRequest(ctx, func() (*event.Event, error) {
+	return q.service.commitRequest(q.service.describeLinkRevocation(roomID, userID, linkID).attachTo(ctx), func() (*event.Event, error) {
 		if _, err := q.findModeratedRoom(roomID, userID); err != nil {
 			return nil, err
 		}
@@ -109,36 +109,6 @@ func (q *GuestRequests) RevokeLink(ctx context.Context, roomID, userID, linkID s
 		}
 		return nil, nil
 	})
-}
-
-// RedeemLink counts one use of a link whose secret the caller has verified, for the new guest userID.
-func (q *GuestRequests) RedeemLink(ctx context.Context, roomID, userID string) (roomName string, err error) {
-	table := q.service.rooms
-	_, err = q.service.commitRequest(ctx, func() (*event.Event, error) {
-		r, err := q.service.findRoom(roomID)
-		if r == nil {
-			return nil, cmp.Or(err, q.service.host.CheckUnknownRooms(), NewInvalidLinkError(roomID))
-		}
-		if err := cmp.Or(table.CheckLoad(), r.CheckIdle(), r.CheckRequest(roomsync.UseState), r.CheckRequest(roomsync.AdmitJoin)); err != nil {
-			return nil, err
-		}
-		link := r.Admissions.FindLink(userID)
-		// The link of a valid secret is deleted only after it has ended.
-		switch err := r.Admissions.CheckLink(link); {
-		case link == nil || !link.IsRevoked && table.Clock.WallTime().UnixMilli() >= link.ExpiresAtMs:
-			return nil, rooms.NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_EXPIRED, "guest link %s of room %s has expired", event.GetGuestLinkID(userID), roomID)
-		case err != nil:
-			return nil, cmp.Or(r.CheckRequest(roomsync.RefuseJoin), err)
-		case link.MaxUses != 0 && link.UseCount >= link.MaxUses:
-			return nil, rooms.NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_USED_UP, "guest link %s of room %s has been used %d times, which is its max_uses", link.LinkId, roomID, link.MaxUses)
-		}
-		link.UseCount++
-		table.GuestRecords.CommitLink(link)
-		r.Admissions.AdmitDirectly(userID, link)
-		roomName = r.GetState().GetName()
-		return nil, nil
-	})
-	return roomName, err
 }
 
 // NewInvalidLinkError does not say whether the room exists.

@@ -33,10 +33,15 @@ type GuestRequests struct {
 	knockCounts  knocks.Counts
 	// pendingDecisions has the pb.KnockDecisions that await their answers, by request ID.
 	pendingDecisions map[uint64]*pendingDecisions
+	// pendingUses is by link ID.
+	pendingUses map[string]*pendingUses
 }
 
 func newGuestRequests(service *Service) *GuestRequests {
-	return &GuestRequests{service: service, waitingRooms: map[string]*waitingRoom{}, knockCounts: knocks.Counts{}, pendingDecisions: map[uint64]*pendingDecisions{}}
+	return &GuestRequests{
+		service: service, waitingRooms: map[string]*waitingRoom{}, knockCounts: knocks.Counts{},
+		pendingDecisions: map[uint64]*pendingDecisions{}, pendingUses: map[string]*pendingUses{},
+	}
 }
 
 type waitingRoom struct {

@@ -57,7 +57,7 @@ func (s OperatorRequests) RemoveMembers(ctx context.Context, roomID, typedID, de
 		return nil, err
 	}
 	var result *pb.ModerationResult
-	receipt, err := s.commitRequest(ctx, func() (*event.Event, error) {
+	receipt, err := s.commitRequest(s.describeOperatorRemoval(roomID, typedID, deviceID).attachTo(ctx), func() (*event.Event, error) {
 		r, err := s.findStoredRoom(roomID)
 		if err != nil {
 			return nil, err

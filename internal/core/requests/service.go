@@ -21,6 +21,8 @@ type Host interface {
 	// call finish, in that iteration or a later one. Write returns the receipt for the event passed to finish, which
 	// may be nil.
 	Write(ctx context.Context, start func(finish func(*event.Event, error))) (*pb.Receipt, error)
+	// WriteToQuorum is Write, and also returns the mirrors that lack the log, unless enough of them have it.
+	WriteToQuorum(ctx context.Context, start func(finish func(*event.Event, error))) (_ *pb.Receipt, missingMirrors []string, _ error)
 	// Run calls change in an iteration, and again if it fails with a busy error.
 	Run(ctx context.Context, change func() error) error
 	// Read is like Run, but returns only when all the state that read saw is durable.

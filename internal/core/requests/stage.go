@@ -53,6 +53,7 @@ func (s StageRequests) GiveFloor(ctx context.Context, moderatorID string, reques
 }
 
 func (s StageRequests) TakeFloor(ctx context.Context, moderatorID string, request *pb.TakeFloorRequest) (*pb.Receipt, error) {
+	ctx = s.Service.describeFloorRevocation(request.RoomId, moderatorID, request.UserId).attachTo(ctx)
 	return s.commitChange(ctx, stageChange{roomID: request.RoomId, moderatorID: moderatorID, typedID: request.UserId, revoked: []pb.GrantKind{kindFloor}})
 }
 
@@ -62,6 +63,7 @@ func (s StageRequests) SetSilenced(ctx context.Context, moderatorID string, requ
 	}
 	change := stageChange{roomID: request.RoomId, moderatorID: moderatorID, typedID: request.UserId, revoked: []pb.GrantKind{kindSilence}}
 	if request.IsSilenced {
+		ctx = s.Service.describeSilence(request.RoomId, moderatorID, request.UserId).attachTo(ctx)
 		change.granted, change.revoked = change.revoked, []pb.GrantKind{kindFloor, kindHand, kindNext}
 	}
 	return s.commitChange(ctx, change)
@@ -217,6 +219,7 @@ func (s StageRequests) ListHands(ctx context.Context, userID string, request *pb
 
 // EndCall ends every membership and every grant. With closesCall, it first raises join_call_level to that of a moderator.
 func (s StageRequests) EndCall(ctx context.Context, roomID, userID string, closesCall bool) (*pb.Receipt, error) {
+	ctx = s.Service.describeCallEnd(roomID, userID, closesCall).attachTo(ctx)
 	result := &pb.ModerationResult{}
 	receipt, err := s.Service.commitControls(ctx, roomID, userID, s.Service.findJoinedRoom, func(r *Room, commit func(*pb.Event, error) error) error {
 		if err := r.CheckRequest(roomsync.RemoveFromCall); err != nil {

@@ -135,7 +135,7 @@ func (r *Room) authorizeTargets(userID string, targetIDs []string, build func(*R
 
 func attachResult(receipt *pb.Receipt, result *pb.ModerationResult) *pb.Receipt {
 	if receipt != nil {
-		receipt.Moderation = result
+		receipt.Moderation = cmp.Or(receipt.Moderation, result) // That of a repetition has one.
 	}
 	return receipt
 }

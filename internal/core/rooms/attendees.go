@@ -8,6 +8,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -17,6 +18,8 @@ import (
 type Attendees struct {
 	room       *Room
 	departures departureLog
+	// lastExpiryAt is when the leave of a fired lease last arrived, of any user. It is zero after the room's load.
+	lastExpiryAt elapsed.Time
 }
 
 func (a *Attendees) getAttendance() roomgraph.Attendance {
@@ -108,6 +111,9 @@ func (a *Attendees) joinServerUser(request roomsync.Request) error {
 
 // observeLeave must precede the removal of entry, which may be nil, for reason. isHistory is set if the leave may be old.
 func (a *Attendees) observeLeave(entry *roster.Entry, reason pb.LeaveReason, isHistory bool) {
+	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED && entry != nil && !isHistory {
+		a.lastExpiryAt = a.room.table.GetElapsedTime()
+	}
 	switch now := a.room.table.Now; {
 	case isHistory || entry == nil || !entry.IsShown() && !event.IsByModerator(reason):
 		a.departures.incompleteAt = now
@@ -115,6 +121,9 @@ func (a *Attendees) observeLeave(entry *roster.Entry, reason pb.LeaveReason, isH
 		a.departures.observed = append(a.departures.listObserved(), departure{entry.UserID, now, event.IsByModerator(reason)})
 	}
 }
+
+// HasExpiryAfter reports whether a device of the call has lost its lease after since.
+func (a *Attendees) HasExpiryAfter(since elapsed.Time) bool { return a.lastExpiryAt > since }
 
 // listPresent yields the users of the entries that nothing excludes, shown or expired, and then those of the recent departures.
 // A departure does not count for a user whom a moderator has recently removed.

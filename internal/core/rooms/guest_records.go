@@ -1,6 +1,7 @@
 package rooms
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,12 +18,14 @@ const (
 	guestSweepRowCount = 256
 )
 
-// GuestRecords stores and logs this server's guest links, and the decisions on its users' knocks. The merge of two records of
-// one key is commutative, so a replay in any order undoes no revocation and no later decision.
+// GuestRecords stores and logs this server's guest links, and the decisions on its users' knocks. A replay in
+// any order undoes no revocation, no later decision, and no use of a link that has a token.
 type GuestRecords struct {
 	table       *Table
 	sweepCursor []byte
 	nextSweepAt clock.Time
+	// writerID is zero until the run's first CommitLink.
+	writerID uint64
 }
 
 // getRows does not split the open batch, as a read for each join would. So each method here applies its own writes.
@@ -46,6 +49,10 @@ func (g *GuestRecords) ListLinks(roomID string) []*pb.GuestLinkRecord {
 
 // CommitLink takes ownership of a new or changed link.
 func (g *GuestRecords) CommitLink(link *pb.GuestLinkRecord) {
+	if g.writerID == 0 {
+		g.writerID = rand.Uint64() | 1 //nolint:gosec // It only has to differ between runs.
+	}
+	link.WriterId, link.Revision = g.writerID, link.Revision+1
 	g.table.GetWrites().PutGuestLink(link)
 	record := g.table.GetLogRecord(proto.Size(link))
 	record.GuestLinks = append(record.GuestLinks, link)
@@ -105,7 +112,11 @@ func (g *GuestRecords) replayRecord(record *pb.LogRecord) {
 	for _, link := range record.GuestLinks {
 		stored := g.FindLink(link.RoomId, link.LinkId)
 		if stored != nil {
-			link.UseCount, link.IsRevoked, link.ExpiresAtMs = max(link.UseCount, stored.UseCount), link.IsRevoked || stored.IsRevoked, min(link.ExpiresAtMs, stored.ExpiresAtMs)
+			link.MinUseCount = max(link.MinUseCount, stored.MinUseCount)
+			if link.WriterId != stored.WriterId || link.Revision <= stored.Revision {
+				link.MinUseCount = max(link.MinUseCount, stored.UseCount)
+			}
+			link.UseCount, link.IsRevoked, link.ExpiresAtMs = max(link.UseCount, link.MinUseCount), link.IsRevoked || stored.IsRevoked, min(link.ExpiresAtMs, stored.ExpiresAtMs)
 		}
 		g.table.GetWrites().PutGuestLink(link)
 		g.table.ApplyWrites()

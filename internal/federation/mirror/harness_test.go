@@ -253,7 +253,7 @@ func (f *testFederation) commitWith(name string, needsQuorum bool, payloads ...s
 	requireNoError(f.t, s.store.Sync())
 	s.MarkDurable(index)
 	result := make(chan bool, 1)
-	s.NotifyMirrored(index, needsQuorum, func(isMirrored bool) { result <- isMirrored })
+	s.NotifyMirrored(index, needsQuorum, func(isMirrored bool, _ []string) { result <- isMirrored })
 	select {
 	case isMirrored = <-result:
 	case <-s.stopped:

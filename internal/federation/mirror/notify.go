@@ -17,18 +17,21 @@ type waiter struct {
 	index       uint64
 	needsQuorum bool
 	requestedAt clock.Time
-	notify      func(isMirrored bool)
+	notify      func(isMirrored bool, missingMirrors []string)
 	isMirrored  bool
+	// missingMirrors is set when the wait ends without isMirrored.
+	missingMirrors []string
 }
 
 // NotifyMirrored calls notify with true once one mirror, or with needsQuorum a write quorum, has synced the record at
 // index and the whole log before it. It calls notify with false once no further mirror is awaited: none that lacks the
-// record is reachable, or AcknowledgementTimeout has passed. It never blocks. notify runs on a goroutine of Run, with no
-// lock held, and must not block for long; once Run has ended it is no longer called.
-func (m *Mirror) NotifyMirrored(index uint64, needsQuorum bool, notify func(isMirrored bool)) {
+// record is reachable, or AcknowledgementTimeout has passed. missingMirrors then has those that lack it, and is empty only on a
+// server without peers. NotifyMirrored never blocks. notify runs on a goroutine of Run, with no lock held, and must not block for long; once Run has ended it is no longer called.
+func (m *Mirror) NotifyMirrored(index uint64, needsQuorum bool, notify func(isMirrored bool, missingMirrors []string)) {
 	added := waiter{index: index, needsQuorum: needsQuorum, requestedAt: m.options.Clock.Now(), notify: notify}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.followDirectory() // A server that has just got its first peer must not answer as one without.
 	if m.updateWaiter(&added, added.requestedAt) {
 		m.notifySignal.raise()
 	} else {
@@ -37,12 +40,16 @@ func (m *Mirror) NotifyMirrored(index uint64, needsQuorum bool, notify func(isMi
 	m.waiters = append(m.waiters, added)
 }
 
-// updateWaiter sets w.isMirrored, and reports whether the wait has ended. The caller must hold m.mutex.
+// updateWaiter sets the results in w, and reports whether the wait has ended. The caller must hold m.mutex.
 func (m *Mirror) updateWaiter(w *waiter, now clock.Time) (isFinished bool) {
 	hasRecord := func(name string) bool { return w.index < m.mirroredCounts[name] }
 	w.isMirrored = slices.ContainsFunc(m.chosen, hasRecord) &&
 		!(w.needsQuorum && slices.ContainsFunc(m.stored.Sets, func(set *pb.MirrorSet) bool { return !m.hasWriteQuorum(set, hasRecord) }))
-	return w.isMirrored || !slices.ContainsFunc(m.targets, func(name string) bool { return !hasRecord(name) && m.isAwaited(name, w.requestedAt, now) })
+	isFinished = w.isMirrored || !slices.ContainsFunc(m.targets, func(name string) bool { return !hasRecord(name) && m.isAwaited(name, w.requestedAt, now) })
+	if w.missingMirrors = nil; isFinished && !w.isMirrored {
+		w.missingMirrors = slices.DeleteFunc(slices.Sorted(slices.Values(m.targets)), hasRecord)
+	}
+	return isFinished
 }
 
 // isAwaited reports whether a receipt that has waited since requestedAt still waits for the mirror name. The caller must
@@ -77,7 +84,7 @@ func (m *Mirror) notifyWaiters() error {
 		if !next.isMirrored {
 			m.metrics.unmirroredAcknowledgements.Inc()
 		}
-		next.notify(next.isMirrored)
+		next.notify(next.isMirrored, next.missingMirrors)
 	}
 	return nil
 }

@@ -265,9 +265,12 @@ type Error struct {
 	// For a retryable code, the least time to wait before the retry.
 	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The details of FORBIDDEN, if the user or the device may not join.
-	Denial        *Denial `protobuf:"bytes,4,opt,name=denial,proto3" json:"denial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Denial *Denial `protobuf:"bytes,4,opt,name=denial,proto3" json:"denial,omitempty"`
+	// Set with UNAVAILABLE if a restriction is in force on this server, but too few mirrors have it. Repeat the request until it succeeds.
+	// RedeemGuestLink sets it if it cannot save the use of a link with max_uses, and has then used nothing.
+	UnsavedReceipt *Receipt `protobuf:"bytes,120,opt,name=unsaved_receipt,json=unsavedReceipt,proto3" json:"unsaved_receipt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -324,6 +327,13 @@ func (x *Error) GetRetryAfterMs() uint32 {
 func (x *Error) GetDenial() *Denial {
 	if x != nil {
 		return x.Denial
+	}
+	return nil
+}
+
+func (x *Error) GetUnsavedReceipt() *Receipt {
+	if x != nil {
+		return x.UnsavedReceipt
 	}
 	return nil
 }
@@ -393,14 +403,17 @@ func (x *Denial) GetReason() string {
 // Receipt acknowledges a change that is on the home server's disk.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The event that recorded the change.
+	// The event that recorded the change. The repetition of a restriction has none.
 	EventId []byte `protobuf:"bytes,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
-	// False when too few mirrors answered in time, so the event may exist on one disk only. A join needs one, and a ban or a leave two.
+	// False when too few mirrors answered in time, so the event may exist on one disk only. A join needs one, and a leave two.
+	// A restriction succeeds without them only on a server that has no peer.
 	IsMirrored bool `protobuf:"varint,2,opt,name=is_mirrored,json=isMirrored,proto3" json:"is_mirrored,omitempty"`
 	// Set for a request that names a user or ends a call.
-	Moderation    *ModerationResult `protobuf:"bytes,3,opt,name=moderation,proto3" json:"moderation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Moderation *ModerationResult `protobuf:"bytes,3,opt,name=moderation,proto3" json:"moderation,omitempty"`
+	// Only in Error.unsaved_receipt: the mirrors that have not confirmed the change.
+	MissingMirrors []string `protobuf:"bytes,120,rep,name=missing_mirrors,json=missingMirrors,proto3" json:"missing_mirrors,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -450,6 +463,13 @@ func (x *Receipt) GetIsMirrored() bool {
 func (x *Receipt) GetModeration() *ModerationResult {
 	if x != nil {
 		return x.Moderation
+	}
+	return nil
+}
+
+func (x *Receipt) GetMissingMirrors() []string {
+	if x != nil {
+		return x.MissingMirrors
 	}
 	return nil
 }
@@ -526,23 +546,25 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x05Stamp\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18\x01 \x01(\x03R\bsentAtUs\x12\"\n" +
-	"\rnot_before_us\x18\x02 \x01(\x03R\vnotBeforeUs\"\xa0\x01\n" +
+	"\rnot_before_us\x18\x02 \x01(\x03R\vnotBeforeUs\"\xdf\x01\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.rollcall.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12+\n" +
-	"\x06denial\x18\x04 \x01(\v2\x13.rollcall.v1.DenialR\x06denial\"s\n" +
+	"\x06denial\x18\x04 \x01(\v2\x13.rollcall.v1.DenialR\x06denial\x12=\n" +
+	"\x0funsaved_receipt\x18x \x01(\v2\x14.rollcall.v1.ReceiptR\x0eunsavedReceipt\"s\n" +
 	"\x06Denial\x12.\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x18.rollcall.v1.DenialCauseR\x05cause\x12!\n" +
 	"\fmoderator_id\x18\x02 \x01(\tR\vmoderatorId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x84\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xad\x01\n" +
 	"\aReceipt\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\fR\aeventId\x12\x1f\n" +
 	"\vis_mirrored\x18\x02 \x01(\bR\n" +
 	"isMirrored\x12=\n" +
 	"\n" +
 	"moderation\x18\x03 \x01(\v2\x1d.rollcall.v1.ModerationResultR\n" +
-	"moderation\"\x87\x01\n" +
+	"moderation\x12'\n" +
+	"\x0fmissing_mirrors\x18x \x03(\tR\x0emissingMirrors\"\x87\x01\n" +
 	"\x10ModerationResult\x12\x19\n" +
 	"\buser_ids\x18\x01 \x03(\tR\auserIds\x12\"\n" +
 	"\ris_known_user\x18\x02 \x01(\bR\visKnownUser\x124\n" +
@@ -607,13 +629,14 @@ var file_rollcall_v1_common_proto_goTypes = []any{
 var file_rollcall_v1_common_proto_depIdxs = []int32{
 	0, // 0: rollcall.v1.Error.code:type_name -> rollcall.v1.ErrorCode
 	4, // 1: rollcall.v1.Error.denial:type_name -> rollcall.v1.Denial
-	1, // 2: rollcall.v1.Denial.cause:type_name -> rollcall.v1.DenialCause
-	6, // 3: rollcall.v1.Receipt.moderation:type_name -> rollcall.v1.ModerationResult
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 2: rollcall.v1.Error.unsaved_receipt:type_name -> rollcall.v1.Receipt
+	1, // 3: rollcall.v1.Denial.cause:type_name -> rollcall.v1.DenialCause
+	6, // 4: rollcall.v1.Receipt.moderation:type_name -> rollcall.v1.ModerationResult
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_common_proto_init() }

@@ -642,7 +642,12 @@ type GuestLinkRecord struct {
 	UseCount    uint32                 `protobuf:"varint,6,opt,name=use_count,json=useCount,proto3" json:"use_count,omitempty"`
 	IsRevoked   bool                   `protobuf:"varint,7,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	// The lock at the link's creation, as in Admission.
-	LockId        *uint64 `protobuf:"fixed64,8,opt,name=lock_id,json=lockId,proto3,oneof" json:"lock_id,omitempty"`
+	LockId *uint64 `protobuf:"fixed64,8,opt,name=lock_id,json=lockId,proto3,oneof" json:"lock_id,omitempty"`
+	// A run can lower use_count by its own uses that got no token. So of two records with one writer_id, which is random for each run, a replay
+	// takes the count of the later revision. min_use_count is the greatest count of the other records that it has merged.
+	WriterId      uint64 `protobuf:"fixed64,120,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	Revision      uint64 `protobuf:"varint,121,opt,name=revision,proto3" json:"revision,omitempty"`
+	MinUseCount   uint32 `protobuf:"varint,122,opt,name=min_use_count,json=minUseCount,proto3" json:"min_use_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +738,27 @@ func (x *GuestLinkRecord) GetLockId() uint64 {
 	return 0
 }
 
+func (x *GuestLinkRecord) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *GuestLinkRecord) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *GuestLinkRecord) GetMinUseCount() uint32 {
+	if x != nil {
+		return x.MinUseCount
+	}
+	return 0
+}
+
 var File_rollcall_v1_knock_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_knock_proto_rawDesc = "" +
@@ -782,7 +808,7 @@ const file_rollcall_v1_knock_proto_rawDesc = "" +
 	"\tadmission\x18\x03 \x01(\v2\x16.rollcall.v1.AdmissionR\tadmission\x12'\n" +
 	"\x0fcontrol_parents\x18\x04 \x03(\fR\x0econtrolParents\x12\"\n" +
 	"\rdecided_at_ms\x18\x05 \x01(\x03R\vdecidedAtMs\x12\"\n" +
-	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\"\x87\x02\n" +
+	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\"\xe4\x02\n" +
 	"\x0fGuestLinkRecord\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
 	"\alink_id\x18\x02 \x01(\tR\x06linkId\x12\x1d\n" +
@@ -793,7 +819,10 @@ const file_rollcall_v1_knock_proto_rawDesc = "" +
 	"\tuse_count\x18\x06 \x01(\rR\buseCount\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\a \x01(\bR\tisRevoked\x12\x1c\n" +
-	"\alock_id\x18\b \x01(\x06H\x00R\x06lockId\x88\x01\x01B\n" +
+	"\alock_id\x18\b \x01(\x06H\x00R\x06lockId\x88\x01\x01\x12\x1b\n" +
+	"\twriter_id\x18x \x01(\x06R\bwriterId\x12\x1a\n" +
+	"\brevision\x18y \x01(\x04R\brevision\x12\"\n" +
+	"\rmin_use_count\x18z \x01(\rR\vminUseCountB\n" +
 	"\n" +
 	"\b_lock_idB\xa5\x01\n" +
 	"\x0fcom.rollcall.v1B\n" +

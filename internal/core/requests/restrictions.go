@@ -1,0 +1,96 @@
+package requests
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	"github.com/rollcall/rollcall/internal/writeepoch"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// A restriction takes effect at once, but succeeds only when a write quorum of mirrors has it (P1). This file decides its
+// answer, and restriction_kinds.go lists the restrictions.
+//
+// A restriction is pending from its write to its first success. The same request is a repetition while that write is pending and still in force.
+// It commits nothing, and waits for the whole log, which has the write. After a success the request writes again, because the state
+// alone does not show a concurrent unban or join. See journal/decisions/failures/unsaved-restrictions.md.
+
+// restriction describes one request. Its functions run in the iteration of the write, before it.
+type restriction struct {
+	// key has the kind of the request, its caller and its arguments.
+	key []any
+	// isTightening is nil for a request that is a restriction in any state.
+	isTightening func() bool
+	// findEffect returns nil unless the request, which was written at writtenAt, has nothing left to change. Its error is a busy one.
+	findEffect func(writtenAt elapsed.Time) (*effect, error)
+}
+
+// effect is what the receipt of a repetition states.
+type effect struct{ result *pb.ModerationResult }
+
+type restrictionKey struct{}
+
+// attachTo makes commitRequest treat the write of the returned context as r.
+func (r restriction) attachTo(ctx context.Context) context.Context {
+	return context.WithValue(ctx, restrictionKey{}, r)
+}
+
+// restrictionState is stored among the write values, which only grow, and outlast restarts and failovers. It is twice the elapsed
+// time of the last write, plus one while that is pending. Its loss causes only a second write.
+type restrictionState uint64
+
+func (s restrictionState) isPending() bool { return s%2 == 1 }
+
+// commitRequest runs change in an iteration of a ready server, and waits for the receipt of the event that it returns, which may be nil.
+// The receipt has missing_mirrors if ctx has a restriction that is not saved.
+func (s *Service) commitRequest(ctx context.Context, change func() (*event.Event, error)) (*pb.Receipt, error) {
+	restricted, isRestriction := ctx.Value(restrictionKey{}).(restriction)
+	if !isRestriction {
+		return s.host.Write(ctx, func(finish func(*event.Event, error)) { finish(change()) })
+	}
+	w := restrictionWrite{restriction: restricted, service: s, digest: sha256.Sum256(fmt.Appendf(nil, "restriction %#v", restricted.key))}
+	receipt, missingMirrors, err := s.host.WriteToQuorum(ctx, func(finish func(*event.Event, error)) { finish(w.execute(change)) })
+	if err != nil || w.state == 0 {
+		return receipt, err
+	}
+	if receipt.MissingMirrors = missingMirrors; w.repeated != nil {
+		receipt.Moderation = w.repeated.result
+	}
+	if len(missingMirrors) == 0 {
+		// A later write of the key has a higher state. The restriction is saved even if the engine has stopped.
+		_ = s.host.Run(context.WithoutCancel(ctx), func() error { s.rooms.Accounts.RaiseWriteValue(w.digest, uint64(w.state)+1); return nil })
+	}
+	return receipt, nil
+}
+
+// restrictionWrite is one execution of a restriction.
+type restrictionWrite struct {
+	restriction
+	service *Service
+	digest  writeepoch.Digest
+	// state is that of the pending write, or zero if the request is no restriction.
+	state restrictionState
+	// repeated is set for a repetition.
+	repeated *effect
+}
+
+func (w *restrictionWrite) execute(change func() (*event.Event, error)) (committed *event.Event, err error) {
+	table := w.service.rooms
+	previous := restrictionState(table.Accounts.ReadWriteValue(w.digest))
+	if previous.isPending() {
+		if w.repeated, err = w.findEffect(elapsed.Time(previous / 2)); w.repeated != nil || err != nil {
+			w.state = previous
+			return nil, err
+		}
+	}
+	isRestriction := w.isTightening == nil || w.isTightening()
+	w.state = 0
+	if committed, err = change(); err == nil && isRestriction {
+		w.state = 2*max(restrictionState(table.GetElapsedTime()), previous/2+1) + 1
+		table.Accounts.RaiseWriteValue(w.digest, uint64(w.state))
+	}
+	return committed, err
+}
