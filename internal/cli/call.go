@@ -49,8 +49,8 @@ type callEndCommand struct{ callArguments }
 
 func (c *callEndCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	response, err := admin.EndLocalCall(ctx, &pb.EndLocalCallRequest{RoomId: c.Room})
-	if err == nil {
-		console.printLine("Memberships ended for this server's users: %d.", response.Receipt.GetModeration().GetEndedMembershipCount())
+	if receipt := findReceipt(response, err); receipt != nil {
+		console.printLine("Memberships ended for this server's users: %d.", receipt.GetModeration().GetEndedMembershipCount())
 	}
 	return console.checkReceipt(response, err)
 }

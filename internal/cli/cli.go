@@ -6,6 +6,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -31,6 +32,8 @@ import (
 const (
 	exitFailure = 1
 	exitUsage   = 2
+	// exitUnsaved is for a restriction that is in force, but that too few mirrors have.
+	exitUnsaved = 3
 )
 
 // commandTimeout bounds every command that lacks the tag "unbounded".
@@ -137,6 +140,9 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 			err = fmt.Errorf("%w\nthe server's release lacks this command if `rollcall status` shows an older version", err)
 		}
 		console.printError(err)
+		if errors.As(err, new(unsavedError)) {
+			return exitUnsaved
+		}
 		return exitFailure
 	}
 	return 0

@@ -55,31 +55,6 @@ type reasonFlag struct {
 	Reason string `help:"Text that the room's members can read."`
 }
 
-// receiptResponse is the response to a call that changes state.
-type receiptResponse interface{ GetReceipt() *pb.Receipt }
-
-// checkReceipt returns err. It warns about a change that only one disk holds, or whose user is unknown.
-func (c *Console) checkReceipt(response receiptResponse, err error) error {
-	if err != nil {
-		return err
-	}
-	if result := response.GetReceipt().GetModeration(); len(result.GetUserIds()) > 0 && !result.IsKnownUser {
-		c.printNotice("Warning: applied to %s, of which the server had no matching record. Check the spelling.", strings.Join(result.UserIds, " and "))
-	}
-	if !response.GetReceipt().GetIsMirrored() {
-		c.printNotice("Saved, but possibly on this server's disk only: too few mirrors were reachable.")
-	}
-	return nil
-}
-
-// reportRemoval is like checkReceipt, and also prints the number of memberships that the change ended.
-func (c *Console) reportRemoval(response receiptResponse, err error) error {
-	if result := response.GetReceipt().GetModeration(); result != nil {
-		c.printLine("Memberships ended for %s: %d.", cmp.Or(strings.Join(result.UserIds, " and "), "everyone"), result.EndedMembershipCount)
-	}
-	return c.checkReceipt(response, err)
-}
-
 type roomCreateCommand struct {
 	Name        string `arg:"" optional:"" help:"The room's name."`
 	Public      bool   `help:"Admit every user who knows the room ID, instead of invited users only."`

@@ -1,4 +1,5 @@
-import { type Denial, ErrorCode, type Error as ErrorMessage } from "./generated/rollcall/v1/common_pb.js";
+import { ConnectError } from "@connectrpc/connect";
+import { type Denial, ErrorCode, type Error as ErrorMessage, ErrorSchema, type Receipt } from "./generated/rollcall/v1/common_pb.js";
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 
 const frameErrorMessages = {
@@ -25,24 +26,36 @@ export class FrameError extends Error {
   }
 }
 
-/** A refusal by the home server. The SDK retries the retryable codes by itself. */
+/** A refusal by the home server. The SDK retries the retryable codes by itself, unless there is an `unsavedReceipt`. */
 export class ServerError extends Error {
   override readonly name = "ServerError";
   readonly code: ErrorCode;
   readonly retryAfterMs: number;
   /** Why the user or the device may not join, if the server has said so. */
   readonly denial: Denial | undefined;
+  /** The result of `findUnsavedReceipt`. */
+  readonly unsavedReceipt: Receipt | undefined;
 
   constructor(error: ErrorMessage) {
     super(error.message);
     this.code = error.code;
     this.retryAfterMs = error.retryAfterMs;
     this.denial = error.denial;
+    this.unsavedReceipt = error.unsavedReceipt;
   }
 
   get isRetryable(): boolean {
     return [ErrorCode.RATE_LIMITED, ErrorCode.UNAVAILABLE, ErrorCode.STORAGE_FAILED].includes(this.code);
   }
+}
+
+/**
+ * Returns undefined unless `error`, that of a request, says that a restriction is in force on the server but not saved
+ * on its mirrors yet. That is no refusal. A repetition succeeds once it is saved, and the SDK sends none.
+ */
+export function findUnsavedReceipt(error: unknown): Receipt | undefined {
+  if (error instanceof ServerError) return error.unsavedReceipt;
+  return ConnectError.from(error).findDetails(ErrorSchema)[0]?.unsavedReceipt;
 }
 
 /** The cause of a call that the server ended. */

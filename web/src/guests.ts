@@ -50,7 +50,8 @@ export interface Guest {
 
 /**
  * Creates a guest, and retries until the server answers or `signal` aborts. Keep the result for a reload: each
- * redemption is a new guest, who must knock again. A refusal is a ServerError with a `denial`.
+ * redemption is a new guest, who must knock again. A refusal is a ServerError with a `denial`. If a link with
+ * `maxUses` cannot save its use, the ServerError has an `unsavedReceipt`, and nothing is used.
  */
 export async function redeemGuestLink(options: RedeemOptions): Promise<Guest> {
   const { roomId, secret, name, signal } = options;
@@ -132,7 +133,7 @@ async function retryRequest<Result>(send: () => Promise<Result>, signal?: AbortS
       const [detail] = error.findDetails(ErrorSchema);
       const refusal = detail && new ServerError(detail);
       const isTransient = [Code.Unavailable, Code.DeadlineExceeded].includes(error.code);
-      if (!(refusal?.isRetryable ?? isTransient)) throw refusal ?? cause;
+      if (refusal?.unsavedReceipt || !(refusal?.isRetryable ?? isTransient)) throw refusal ?? cause;
       retryAfterMs = refusal?.retryAfterMs ?? 0;
     }
     const elapsed = new Deferred<void>();

@@ -78,7 +78,10 @@ type user struct {
 	// server is set while the user is known to be in the room.
 	server                            *roomServer
 	banRequestedAt, banAcknowledgedAt time.Duration
-	banCopyCount                      int
+	// banSavedAt is the ban's first success, and banAcknowledgedAt its first answer that it is in force, saved or not.
+	banSavedAt time.Duration
+	// lastBan is the latest of those answers. Its eventID is that of an earlier one if it repeats that.
+	lastBan receipt
 }
 
 // receipt is an acknowledged event.
@@ -138,13 +141,40 @@ func (c *Call) RecordBanRequest(now time.Duration, userID string) {
 	}
 }
 
-// RecordBanReceipt records the acknowledgement of a ban by the creator's server.
+// RecordBanReceipt records the success of a ban on the creator's server. That promises a write quorum, whatever the receipt says.
 func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgement *pb.Receipt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	banned, creator := c.getUser(userID), c.options.CreatorServer
+	writeQuorum := c.timeline.servers[creator].writeQuorum
+	c.checkMirrorCount(now, creator, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt)
+	if !acknowledgement.GetIsMirrored() && writeQuorum > 0 {
+		c.violations.add(RuleUnsavedSuccess, now, nil, "server %d answered the ban of %s as a success with is_mirrored false", creator, userID)
+	}
+	banned.banSavedAt = min(banned.banSavedAt, now)
+	c.recordBanAnswer(now, banned, acknowledgement, writeQuorum)
+}
+
+// RecordUnsavedBan records the answer that a ban is in force on the creator's server, and not saved yet.
+func (c *Call) RecordUnsavedBan(now time.Duration, userID string, acknowledgement *pb.Receipt) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	banned := c.getUser(userID)
-	banned.banCopyCount = c.checkMirroring(now, c.options.CreatorServer, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt)
-	c.addReceipt(now, c.options.CreatorServer, acknowledgement, banned.banCopyCount, nil, never)
+	c.recordBanAnswer(now, banned, acknowledgement, c.checkMirroring(now, c.options.CreatorServer, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt))
+}
+
+// recordBanAnswer starts P4's limit, and requires the ban's event. A repetition names no event, and confirms that of the previous answer,
+// unless the server has lost its disk in between.
+func (c *Call) recordBanAnswer(now time.Duration, banned *user, acknowledgement *pb.Receipt, copyCount int) {
+	creator, previous := c.options.CreatorServer, banned.lastBan
+	banned.lastBan = receipt{at: now, server: creator, eventID: string(acknowledgement.GetEventId()), copyCount: copyCount, sightedAt: never}
+	isRepetition := banned.lastBan.eventID == ""
+	if isRepetition && len(c.timeline.listDiskLosses(creator, previous.at, now)) == 0 {
+		banned.lastBan.eventID, banned.lastBan.copyCount = previous.eventID, max(copyCount, previous.copyCount)
+	}
+	if banned.lastBan.eventID != "" && (!isRepetition || copyCount > previous.copyCount) {
+		c.receipts = append(c.receipts, banned.lastBan)
+	}
 	banned.banAcknowledgedAt = min(banned.banAcknowledgedAt, now)
 	for _, m := range banned.memberships {
 		if m.leftAt.load() >= banned.banRequestedAt {
@@ -156,8 +186,8 @@ func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgemen
 // mayHaveLostEveryBanCopy reports whether a disk loss by now may have destroyed every copy of the user's ban. No sender has then
 // been connected to the banning server throughout (P4). It needs c.mutex.
 func (c *Call) mayHaveLostEveryBanCopy(banned *user, now time.Duration) bool {
-	creator, acknowledgedAt := c.options.CreatorServer, banned.banAcknowledgedAt
-	return len(c.timeline.listDiskLosses(creator, acknowledgedAt, now)) > 0 && c.timeline.mayHaveLostEvent(creator, acknowledgedAt, banned.banCopyCount)
+	creator, last := c.options.CreatorServer, banned.lastBan
+	return len(c.timeline.listDiskLosses(creator, last.at, now)) > 0 && c.timeline.mayHaveLostEvent(creator, last.at, last.copyCount)
 }
 
 // ListServers lists the servers that are in the room. Finish needs the FinalState of each.
@@ -186,7 +216,7 @@ func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Rec
 
 func (c *Call) getUser(userID string) *user {
 	if c.users[userID] == nil {
-		c.users[userID] = &user{banRequestedAt: never, banAcknowledgedAt: never}
+		c.users[userID] = &user{banRequestedAt: never, banAcknowledgedAt: never, banSavedAt: never, lastBan: receipt{at: never}}
 	}
 	return c.users[userID]
 }
@@ -231,8 +261,8 @@ func (c *Call) addMembership(m *membership) {
 }
 
 // mayHaveLostBan reports whether m has no leave, and its ban may have been lost with every disk
-// that had it. It needs c.mutex.
-func (c *Call) mayHaveLostBan(m *membership, now time.Duration) bool {
+// that had it, so that server can show m again. A ban that has succeeded is lost only with its write quorum. It needs c.mutex.
+func (c *Call) mayHaveLostBan(m *membership, server int, now time.Duration) bool {
 	banned := c.getUser(m.device.userID)
 	loss, isFound := c.timeline.findDiskLoss(c.options.CreatorServer, banned.banRequestedAt)
 	if !isFound || loss.start >= now || m.leftAt.load() <= now {
@@ -242,7 +272,10 @@ func (c *Call) mayHaveLostBan(m *membership, now time.Duration) bool {
 		view := m.getView(server.slot)
 		return view.isDropped && len(c.timeline.listDiskLosses(server.number, view.changedAt, now)) == 0
 	}
-	return banned.banCopyCount == 0 || c.mayHaveLostEveryBanCopy(banned, now) && !slices.ContainsFunc(c.servers, hasKeptBan)
+	// A repetition after the loss writes the ban again, which then has to reach server.
+	hasSavedBan := banned.banSavedAt < now-catchUpAllowance && c.timeline.getPath(c.options.CreatorServer, server).settled.contains(now)
+	wasUnsaved := loss.start < banned.banSavedAt && !hasSavedBan && (banned.lastBan.copyCount == 0 || loss.start < banned.lastBan.at)
+	return wasUnsaved || c.mayHaveLostEveryBanCopy(banned, now) && !slices.ContainsFunc(c.servers, hasKeptBan)
 }
 
 // abortEntry notes the ban of a user whose join is not acknowledged. If that user was to be its first,

@@ -15,6 +15,11 @@ func (c *Call) checkMirroring(now time.Duration, server int, acknowledgement *pb
 	if len(acknowledgement.GetEventId()) == 0 {
 		return countStatedCopies(acknowledgement, 1)
 	}
+	return c.checkMirrorCount(now, server, acknowledgement, needsQuorum, subject, writtenAfter, requestedAt)
+}
+
+// checkMirrorCount is checkMirroring, also for a receipt without an event.
+func (c *Call) checkMirrorCount(now time.Duration, server int, acknowledgement *pb.Receipt, needsQuorum bool, subject *membership, writtenAfter, requestedAt time.Duration) (copyCount int) {
 	c.report.Checks[P1]++
 	home := &c.timeline.servers[server]
 	neededCount, reachedCount, settledCount := 1, 0, 0

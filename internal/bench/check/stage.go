@@ -42,7 +42,7 @@ type StageWrite struct {
 type StageRequest struct {
 	Server                  int
 	RequestedAt, FinishedAt time.Duration
-	// Receipt is nil if the request failed. Its writes may then have taken effect.
+	// Receipt is also that of a restriction that is not saved yet. It is nil after any other error, and the request's writes may then have taken effect.
 	Receipt *pb.Receipt
 	Writes  []StageWrite
 }
@@ -149,7 +149,7 @@ func (s *Stage) isCertain(fact StageFact, value bool, frame StageFrame) bool {
 // isDurable reports whether request is acknowledged, and no disk loss by now may have destroyed its every copy.
 func (s *Stage) isDurable(request *StageRequest, now time.Duration) bool {
 	return request.Receipt != nil && (len(s.timeline.listDiskLosses(request.Server, request.FinishedAt, now)) == 0 ||
-		!s.timeline.mayHaveLostEvent(request.Server, request.FinishedAt, countStatedCopies(request.Receipt, 1)))
+		!s.timeline.mayHaveLostEvent(request.Server, request.FinishedAt, countStatedCopies(request.Receipt, s.timeline.servers[request.Server].writeQuorum)))
 }
 
 // hasReached reports whether server must have the effects of request, if it had any.

@@ -18,6 +18,7 @@ const (
 	RuleLeaveNotReplicated     Rule = "P1.leave_not_replicated"
 	RuleEventNotDurable        Rule = "P1.event_not_durable"
 	RuleNotMirrored            Rule = "P1.not_mirrored"
+	RuleUnsavedSuccess         Rule = "P1.unsaved_success"
 	RuleFalselyMirrored        Rule = "P1.falsely_mirrored"
 	RuleSilentMemberKept       Rule = "P2.silent_member_kept"
 	RuleExpiredMemberKept      Rule = "P2.expired_member_kept"

@@ -34,6 +34,7 @@ var fieldsByKind = [recordKindCount]fieldSet{
 	recordServerSnapshot: fieldMemberships | fieldDelay,
 	recordLockoutAttempt: fieldMembership | fieldFrame,
 	recordBanReceipt:     fieldReceipt,
+	recordUnsavedBan:     fieldReceipt,
 	recordNodeLoss:       fieldDelay,
 	recordJoinRequest:    fieldMembership,
 	recordJoinReceipt:    fieldReceipt,

@@ -32,6 +32,7 @@ const (
 	recordBanScheduled
 	recordBanRequest
 	recordBanReceipt
+	recordUnsavedBan
 
 	// The subject of the rest is the join step that started the device.
 	recordJoinScheduled
@@ -162,6 +163,8 @@ func (c *callChecker) addRecord(r record) {
 		c.RecordBanRequest(r.at, c.call.formatUserID(r.subject))
 	case recordBanReceipt:
 		c.RecordBanReceipt(r.at, c.call.formatUserID(r.subject), r.receipt)
+	case recordUnsavedBan:
+		c.RecordUnsavedBan(r.at, c.call.formatUserID(r.subject), r.receipt)
 	case recordJoinScheduled:
 		c.devices[r.subject] = c.AddDevice(c.call.formatUserID(r.subject), c.call.formatDeviceID(r.subject), c.call.getSlot(r.subject).Server)
 		c.devices[r.subject].RecordJoinScheduled(r.at)

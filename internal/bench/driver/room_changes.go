@@ -27,7 +27,11 @@ func (c *call) playRoomChanges() {
 				return err
 			}
 			setting, err := services.Rooms.SetRoomSetting(ctx, &pb.SetRoomSettingRequest{RoomId: c.roomID, Name: change.Name, Value: change.Value})
-			c.checker.RecordReceipt(d.Clock.GetElapsed(), c.Servers[0], setting.GetReceipt())
+			receipt := setting.GetReceipt()
+			if unsaved := client.FindUnsavedReceipt(err); unsaved != nil {
+				receipt, err = unsaved, nil // It is in force, and the next change is due whether or not the mirrors return.
+			}
+			c.checker.RecordReceipt(d.Clock.GetElapsed(), c.Servers[0], receipt)
 			return err
 		})
 	}

@@ -1,7 +1,7 @@
 // The words in which the page states an error.
 
 import { ConnectError } from "@connectrpc/connect";
-import { DenialCause, ErrorCode, RemovedError, ServerError } from "@rollcall/client";
+import { DenialCause, ErrorCode, findUnsavedReceipt, RemovedError, ServerError } from "@rollcall/client";
 import { ErrorSchema } from "../../src/generated/rollcall/v1/common_pb.js";
 import { formatError } from "../dom.js";
 import { type Notice, NoticeError } from "./ui/notice.js";
@@ -98,6 +98,11 @@ export function describeJoinFailure(error: unknown): Notice {
 
 /** For a failure that another attempt with the same guest link can overcome. */
 export function describeRedemptionFailure(error: unknown): Notice {
+  if (findUnsavedReceipt(error))
+    return {
+      text: "This link has a limit of guests, and the server cannot save its use just now. Nothing was used. Press Join again later, or ask the organiser for a link without a limit.",
+      detail: formatError(error),
+    };
   const cause =
     error instanceof ServerError ? "The server cannot take another guest just now" : "The server did not answer";
   return { text: `${cause}. Press Join again in a moment.`, detail: formatError(error) };
@@ -118,6 +123,9 @@ const inconclusiveCodes = [ErrorCode.UNAVAILABLE, ErrorCode.STORAGE_FAILED, Erro
 export function describeRequestFailure(error: unknown, isChange = true): string {
   if (error instanceof NoticeError) return error.notice.text;
   if (!(error instanceof ConnectError || error instanceof ServerError)) return `This failed: ${formatError(error)}.`;
+  const unsaved = findUnsavedReceipt(error);
+  if (unsaved)
+    return `This is in force here, but not saved yet: it has not reached ${unsaved.missingMirrors.join(", ")}. If your server loses its disk before then, it is undone. Repeat it later to confirm that it is saved.`;
   const code = getErrorCode(error);
   const outcome = isChange ? " The request may or may not have taken effect." : "";
   if (code === ErrorCode.TOKEN_EXPIRED) return "Your link has expired. Open a new one to moderate.";

@@ -3,6 +3,7 @@ import {
   type Call,
   type Client,
   createServices,
+  findUnsavedReceipt,
   JoinRule,
   type RoomState,
   RoomView,
@@ -76,6 +77,7 @@ export class Room {
       if (!this.#isLive()) this.refreshSettings().catch(console.warn);
       return response;
     } catch (error) {
+      if (findUnsavedReceipt(error) && !this.#isLive()) this.refreshSettings().catch(console.warn);
       if (ConnectError.from(error).code !== Code.PermissionDenied) throw error;
       // If this read fails too, the refusal is the error to report.
       const state = await this.refreshSettings().then(

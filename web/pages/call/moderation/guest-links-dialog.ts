@@ -1,7 +1,7 @@
 // The dialog that creates, copies and revokes the guest links of this page's server.
 
 import { timestampMs } from "@bufbuild/protobuf/wkt";
-import { formatGuestUrl } from "@rollcall/client";
+import { findUnsavedReceipt, formatGuestUrl } from "@rollcall/client";
 import type { GuestLink } from "../../../src/generated/rollcall/v1/guest_service_pb.js";
 import {
   addClickListener,
@@ -78,9 +78,17 @@ export class GuestLinksDialog {
   }
 
   async #revokeLink({ linkId }: GuestLink): Promise<void> {
-    await this.room.moderate(({ guests }) => guests.revokeGuestLink({ roomId: this.room.roomId, linkId }, callOptions));
-    setVisible("new-link", false);
-    await this.#refreshList();
+    const hideLink = () => {
+      setVisible("new-link", false);
+      return this.#refreshList();
+    };
+    await this.room
+      .moderate(({ guests }) => guests.revokeGuestLink({ roomId: this.room.roomId, linkId }, callOptions))
+      .catch(async (error: unknown) => {
+        if (findUnsavedReceipt(error)) await hideLink();
+        throw error;
+      });
+    await hideLink();
   }
 
   #showLink({ secret }: GuestLink): void {

@@ -1,5 +1,6 @@
 // The dialog for the room's name and settings. A setting that the page does not know gets a text box.
 
+import { findUnsavedReceipt } from "@rollcall/client";
 import { addClickListener, addSubmitListener, createElement, getElement, setText } from "../../dom.js";
 import { callOptions, moderatorLevel, type Room } from "../room.js";
 import { Dialog } from "../ui/dialog.js";
@@ -72,12 +73,21 @@ export class SettingsDialog {
   /** Sends only what the user has changed, so it undoes no change that another moderator has made meanwhile. */
   async #saveChanges(): Promise<void> {
     const { room } = this;
+    let unsavedError: Error | undefined;
     for (const { name, value, dataset } of this.#controls) {
       if (value === dataset.saved) continue;
-      if (name !== nameKey) await room.setSetting(name, value.trim());
-      else await room.moderate(({ rooms }) => rooms.setRoomName({ roomId: room.roomId, name: value }, callOptions));
-      dataset.saved = value;
+      try {
+        if (name !== nameKey) await room.setSetting(name, value.trim());
+        else await room.moderate(({ rooms }) => rooms.setRoomName({ roomId: room.roomId, name: value }, callOptions));
+        dataset.saved = value;
+      } catch (error) {
+        if (!(error instanceof Error && findUnsavedReceipt(error))) throw error;
+        // The value is in force, so the next Save sends the control's, whether that repeats or reverses it.
+        delete dataset.saved;
+        unsavedError = error;
+      }
     }
+    if (unsavedError) throw unsavedError;
     this.#dialog.close();
   }
 }

@@ -1,6 +1,6 @@
 import { getElement, setText, setVisible } from "../../dom.js";
 import { describeRequestFailure } from "../failures.js";
-import { runAction } from "./actions.js";
+import { runAction, showActionFailure } from "./actions.js";
 
 /** The dialog with the ID "NAME-dialog", which shows failures in "NAME-error". */
 export class Dialog {
@@ -23,8 +23,12 @@ export class Dialog {
     this.#element.close();
   }
 
-  /** With `control`, the error moves below that control's row or list, and into view. */
+  /**
+   * With `control`, the error moves below that control's row or list, and into view. If the dialog has closed, as it
+   * does at the end of the call, the page shows the error.
+   */
   showError(text: string, control?: HTMLElement): void {
+    if (text && !this.isOpen) showActionFailure(text);
     const element = getElement(`${this.name}-error`, HTMLElement);
     if (text) (control?.closest("ul") ?? control?.closest(".row"))?.after(element);
     setText(element, text);
