@@ -159,7 +159,7 @@ func (f *fixture) issueToken(server int, user string) string {
 
 func (f *fixture) newRoomClient(server int, user string) rollcallv1connect.RoomServiceClient {
 	endpoint := f.GetEndpoint(server)
-	return rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: f.issueToken(server, user)}, endpoint.URL)
+	return inForceRooms{rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: f.issueToken(server, user)}, endpoint.URL), f}
 }
 
 func (f *fixture) createRoom() {

@@ -46,7 +46,7 @@ func (f *nodeFixture) newNodeServices(nodeIndex int, token string) *client.Servi
 	services, err := client.NewServices(options)
 	f.requireNoError(err)
 	f.Cleanup(services.Close)
-	return services
+	return f.acceptUnsavedIn(services)
 }
 
 func (f *nodeFixture) renameRoom(nodeIndex int, roomID string, timeout time.Duration) error {

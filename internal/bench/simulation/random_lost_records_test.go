@@ -36,7 +36,7 @@ func (b *lostBranch) drawDuration(limit time.Duration) time.Duration {
 }
 
 func (b *lostBranch) newRooms(via *Server, user string) rollcallv1connect.RoomServiceClient {
-	return rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: via.httpClient, Token: b.issueToken(serverA, user)}, via.URL)
+	return inForceRooms{rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: via.httpClient, Token: b.issueToken(serverA, user)}, via.URL), b.fixture}
 }
 
 func (b *lostBranch) requestDecision(ctx context.Context, via *Server, user string, isExcluded bool) (err error) {

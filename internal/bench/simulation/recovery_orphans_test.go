@@ -242,7 +242,7 @@ func (f *nodeFixture) requireUnbanOutlastsAFailedBan(startOthers, startFormerLea
 	startOthers()
 	f.requireNoError(f.nodes[1].WaitUntilReady(30 * time.Second))
 
-	rooms = rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: f.nodes[1].httpClient, Token: f.issueToken(serverA, creatorName)}, f.nodes[1].URL)
+	rooms = inForceRooms{rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: f.nodes[1].httpClient, Token: f.issueToken(serverA, creatorName)}, f.nodes[1].URL), f.fixture}
 	_, err = rooms.BanUser(f.Context(), ban)
 	f.requireNoError(err)
 	_, err = rooms.UnbanUser(f.Context(), &pb.UnbanUserRequest{RoomId: f.roomID, UserId: ban.UserId})

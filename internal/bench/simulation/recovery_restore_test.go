@@ -22,7 +22,7 @@ import (
 
 func (f *fixture) newOperatorClient(server int) rollcallv1connect.AdminServiceClient {
 	endpoint := f.GetEndpoint(server)
-	return rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL)
+	return inForceAdmin{rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: endpoint.HTTPClient, Token: endpoint.AdminToken}, endpoint.URL), f}
 }
 
 // acceptLoss lets the restore of server end without mirror.

@@ -30,7 +30,7 @@ func (f *nodeFixture) newFollowerServices(token string) *client.Services {
 	})
 	f.requireNoError(err)
 	f.Cleanup(services.Close)
-	return services
+	return f.acceptUnsavedIn(services)
 }
 
 // waitForWatchedDevice follows docs/api.md until the stream adds deviceID, and returns how many streams that took.

@@ -16,13 +16,7 @@ import (
 )
 
 func (f *fixture) newServerServices(server int, token string) *client.Services {
-	endpoint := f.GetEndpoint(server)
-	services, err := client.NewServices(client.Options{
-		ServerURL: endpoint.URL, FallbackURLs: endpoint.OtherURLs, Token: client.NewStaticToken(token), Dial: f.Servers[server].dialAPI,
-	})
-	f.requireNoError(err)
-	f.Cleanup(services.Close)
-	return services
+	return f.acceptUnsavedIn(f.newPlainServices(server, token))
 }
 
 func (f *fixture) expectSFUError(err error, code pb.ErrorCode, expectedCause string) {

@@ -23,13 +23,7 @@ type hallRemovals struct {
 
 // newAdminClient returns a client that knows every node of server.
 func (f *fixture) newAdminClient(server int) *client.Services {
-	endpoint := f.GetEndpoint(server)
-	services, err := client.NewServices(client.Options{
-		ServerURL: endpoint.URL, FallbackURLs: endpoint.OtherURLs, Token: client.NewStaticToken(f.Servers[server].identity.Secrets.AdminToken), Dial: f.Servers[server].dialAPI,
-	})
-	f.requireNoError(err)
-	f.Cleanup(services.Close)
-	return services
+	return f.newServerServices(server, f.Servers[server].identity.Secrets.AdminToken)
 }
 
 // removeRandomLocalMembers removes a device, a user, or all users of a server. In one case of three the target's lease has fired,

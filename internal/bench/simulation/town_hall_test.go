@@ -165,13 +165,7 @@ func (h *townHall) newUser(options deviceOptions) *hallUser {
 
 // newUserServices returns clients that know every node of server.
 func (f *fixture) newUserServices(server int, user string) *client.Services {
-	endpoint := f.GetEndpoint(server)
-	services, err := client.NewServices(client.Options{
-		ServerURL: endpoint.URL, FallbackURLs: endpoint.OtherURLs, Token: client.NewStaticToken(f.issueToken(server, user)), Dial: f.Servers[server].dialAPI,
-	})
-	f.requireNoError(err)
-	f.Cleanup(services.Close)
-	return services
+	return f.newServerServices(server, f.issueToken(server, user))
 }
 
 func (h *townHall) openHall(random *rand.Rand, filterFrame func(*pb.ServerFrame) bool) {
