@@ -323,7 +323,7 @@ func TestBanThatADiskLostBindsNoLaterJoin(t *testing.T) {
 		h := newHistory(t, newFault(Partition, 18, 23, 0), test.outage)
 		h.advanceTo(20)
 		h.RecordBanRequest(h.now, "dave")
-		h.RecordBanReceipt(h.now, "dave", &pb.Receipt{EventId: []byte("ban")})
+		h.RecordUnsavedBan(h.now, "dave", &pb.Receipt{EventId: []byte("ban")})
 		h.advanceTo(40)
 		h.exchangeKeys(h.join("dave", 1))
 		h.advanceTo(56)

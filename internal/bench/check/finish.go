@@ -143,7 +143,7 @@ func (c *Call) checkReceipts(now time.Duration, servers []int, states map[int]Fi
 	receipts := slices.DeleteFunc(slices.Clone(c.receipts), func(r receipt) bool {
 		isRepeated := holders[r.eventID] != nil
 		holders[r.eventID] = new(bitset)
-		return isRepeated
+		return isRepeated && r.subject != nil // The repetition of a ban can promise more copies.
 	})
 	for _, server := range servers {
 		for _, eventID := range states[server].EventIDs {

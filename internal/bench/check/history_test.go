@@ -183,8 +183,17 @@ func (h *history) expireLease(p *participant) {
 
 func (h *history) ban(p *participant, servers ...int) {
 	h.RecordBanRequest(h.now, p.userID)
-	h.RecordBanReceipt(h.now, p.userID, h.newQuorumReceipt(0))
+	h.answerBan(p.userID, h.newQuorumReceipt(0))
 	h.changeRosters(p, banned, servers...)
+}
+
+// answerBan records a success only for a mirrored receipt, as a server gives it.
+func (h *history) answerBan(userID string, receipt *pb.Receipt) {
+	if receipt.IsMirrored {
+		h.RecordBanReceipt(h.now, userID, receipt)
+	} else {
+		h.RecordUnsavedBan(h.now, userID, receipt)
+	}
 }
 
 func (h *history) restoreStream(server int) {

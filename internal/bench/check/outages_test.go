@@ -228,7 +228,7 @@ func TestMemberMayReturnOnlyIfItsBanHadNoSecondCopy(t *testing.T) {
 		receipt := h.newReceipt()
 		receipt.IsMirrored = isMirrored
 		h.RecordBanRequest(h.now, "bob")
-		h.RecordBanReceipt(h.now, "bob", receipt)
+		h.answerBan("bob", receipt)
 		h.changeRosters(h.bob, banned, 0)
 		h.advanceTo(24)
 		h.changeRosters(h.bob, added, 0)

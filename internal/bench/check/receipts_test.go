@@ -1,6 +1,10 @@
 package check
 
-import "testing"
+import (
+	"testing"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
 
 func TestReceiptSaysWhetherAMirrorWasReachable(t *testing.T) {
 	hangUpWith := func(isMirrored bool) func(*history, float64) {
@@ -55,4 +59,36 @@ func TestReceiptSaysWhetherAMirrorWasReachable(t *testing.T) {
 			script: banWithMirroredReceipt, allowed: 21.999, forbidden: 22, expected: []Rule{RuleFalselyMirrored},
 		},
 	})
+}
+
+func TestBanThatHasSucceededHasNoExcuse(t *testing.T) {
+	h := newHistory(t, newFault(Partition, 18, 23, 0), newFault(Rollback, 21, 22, 0))
+	h.advanceTo(20)
+	h.RecordBanRequest(h.now, "bob")
+	h.RecordBanReceipt(h.now, "bob", &pb.Receipt{EventId: []byte("lost")})
+	h.changeRosters(h.bob, banned, 0)
+	h.advanceTo(24)
+	h.changeRosters(h.bob, added, 0)
+	violations := h.finish().ViolationsByRule
+	for _, rule := range []Rule{RuleUnsavedSuccess, RuleMemberReturned, RuleEventNotDurable} {
+		if violations[rule] == 0 {
+			t.Errorf("the violations are %v, expected %s", violations, rule)
+		}
+	}
+}
+
+func TestRepetitionThatSucceedsRequiresTheEarlierBan(t *testing.T) {
+	for isRepeated, expected := range map[bool]bool{false: false, true: true} {
+		h := newHistory(t, newFault(Partition, 18, 21, 0), newFault(Wipe, 23, 24, 0))
+		h.advanceTo(20)
+		h.RecordBanRequest(h.now, "dave")
+		h.RecordUnsavedBan(h.now, "dave", &pb.Receipt{EventId: []byte("lost")})
+		if h.advanceTo(22); isRepeated {
+			h.RecordBanReceipt(h.now, "dave", &pb.Receipt{IsMirrored: true})
+		}
+		h.advanceTo(60)
+		if violations := h.finish().ViolationsByRule; violations[RuleEventNotDurable] > 0 != expected {
+			t.Errorf("isRepeated is %t, and the violations are %v", isRepeated, violations)
+		}
+	}
 }
