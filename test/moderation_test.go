@@ -202,3 +202,24 @@ func TestChairRunsAStageAndAnErasureRemovesItsRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestCommandTellsAnUnsavedRestrictionFromARefusal(t *testing.T) {
+	t.Parallel()
+	servers := launchFederation(t, 3).Servers
+	call, owner := startFederatedCall(t, servers[0], servers[1]), newServerShell(t, servers[0])
+	target := call.addDevice(servers[1], "target", "phone")
+	servers[2].Kill()
+	ban := []string{"room", "ban", call.roomID, servers[1].FormatUserID("target"), "--as", "owner"}
+	expectExit := func(arguments []string, expectedParts ...string) {
+		t.Helper()
+		_, err := owner.tryCommand(arguments...)
+		requireSuccess(t, checkContains(fmt.Sprint(err), expectedParts...))
+	}
+	call.expectRemoval(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM, func() {
+		expectExit(ban, "exit status 3", "Memberships ended for "+ban[3]+": 1.", "in force here, not saved yet", servers[2].Name)
+	}, target)
+	expectExit([]string{"user", "suspend", servers[0].FormatUserID("other")}, "exit status 3", "in force here, not saved yet")
+	expectExit([]string{"room", "ban", call.roomID, ban[3], "--as", "resident"}, "exit status 1", "permission_denied")
+	requireSuccess(t, servers[2].Start())
+	owner.waitForOutput("Memberships ended for "+ban[3]+": 0.", ban...)
+}

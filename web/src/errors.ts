@@ -1,5 +1,11 @@
 import { ConnectError } from "@connectrpc/connect";
-import { type Denial, ErrorCode, type Error as ErrorMessage, ErrorSchema, type Receipt } from "./generated/rollcall/v1/common_pb.js";
+import {
+  type Denial,
+  ErrorCode,
+  type Error as ErrorMessage,
+  ErrorSchema,
+  type Receipt,
+} from "./generated/rollcall/v1/common_pb.js";
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 
 const frameErrorMessages = {

@@ -7,7 +7,14 @@ export { Client, type ClientOptions } from "./client.js";
 export { type Clock, SystemClock } from "./clock.js";
 export type { Socket, SocketConstructor } from "./connection.js";
 export type { Cause, Diagnostics, MemberDiagnosis } from "./diagnostics.js";
-export { findUnsavedReceipt, FrameError, type FrameErrorCode, RemovedError, ServerError, SignedOutError } from "./errors.js";
+export {
+  findUnsavedReceipt,
+  FrameError,
+  type FrameErrorCode,
+  RemovedError,
+  ServerError,
+  SignedOutError,
+} from "./errors.js";
 export {
   type ExportedKey,
   type ExportedSenderKey,

@@ -36,3 +36,4 @@
 - [A rollback that no mirror could show revived a membership](undetected-rollback.md)
 - [An offline device rejoins after a disk loss with a short outage](unproven-leases.md)
 - [A panic on the event loop committed its partial write](panic-commits-a-partial-write.md)
+- [A ban was confirmed, and then lost with its only disk](confirmed-ban-is-lost.md)

@@ -42,3 +42,4 @@
 | [returned-record-dates](returned-record-dates.md) | A returned record precedes the start that lost it |
 | [undecided-entries](undecided-entries.md) | A failover neither removes nor adds a member that it is unsure of |
 | [panics](panics.md) | A panic restarts the core, and its suspects are refused |
+| [unsaved-restrictions](unsaved-restrictions.md) | A restriction succeeds only once it is saved |
