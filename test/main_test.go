@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -122,10 +123,19 @@ func (s shell) tryCommand(arguments ...string) (string, error) {
 	return strings.TrimSpace(string(stdout)), err
 }
 
+// ignoreUnsaved returns nil for the result of a restriction that is in force, but not saved yet.
+func ignoreUnsaved(err error) error {
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited && exit.ExitCode() == 3 && strings.Contains(err.Error(), "in force here, not saved yet") {
+		return nil
+	}
+	return err
+}
+
+// runCommand requires the command to take effect, for which it needs no mirror.
 func (s shell) runCommand(arguments ...string) string {
 	s.t.Helper()
 	output, err := s.tryCommand(arguments...)
-	requireSuccess(s.t, err)
+	requireSuccess(s.t, ignoreUnsaved(err))
 	return output
 }
 

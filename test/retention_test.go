@@ -494,7 +494,7 @@ func TestRestoreKeepsASuspensionDespiteAReinstatementUnderAWrongClock(t *testing
 	waitUntil(t, stepTimeout, func() error {
 		_, _ = operator.tryCommand("accept-loss", firstMirror.Name) // It fails until the server waits for that mirror.
 		_, err := operator.tryCommand("user", "suspend", userID)
-		return err
+		return ignoreUnsaved(err)
 	})
 	operator.waitForOutput(secondMirror.Name+" true 0", "status")
 

@@ -45,7 +45,8 @@ func (g *Graph) ReadMemberPage(list *MemberList) (isComplete bool, err error) {
 }
 
 // HasHadSecondUser reports whether any user but the creator has an accepted member event. Attendees count through their server user.
-func (g *Graph) HasHadSecondUser() bool {
+func (a Attendance) HasHadSecondUser() bool {
+	g := a.Graph
 	for key := range g.keys.Len() {
 		g.countStep()
 		if latest := g.keys.At(key).latest; latest != noNode && g.nodes.At(latest).kind == kindMember && g.getKeyName(key) != g.creator {

@@ -147,12 +147,12 @@ func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgemen
 	defer c.mutex.Unlock()
 	banned, creator := c.getUser(userID), c.options.CreatorServer
 	writeQuorum := c.timeline.servers[creator].writeQuorum
-	c.checkMirrorCount(now, creator, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt)
+	c.checkMirroring(now, creator, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt)
 	if !acknowledgement.GetIsMirrored() && writeQuorum > 0 {
 		c.violations.add(RuleUnsavedSuccess, now, nil, "server %d answered the ban of %s as a success with is_mirrored false", creator, userID)
 	}
 	banned.banSavedAt = min(banned.banSavedAt, now)
-	c.recordBanAnswer(now, banned, acknowledgement, writeQuorum)
+	banned.recordBanAnswer(c, now, acknowledgement, writeQuorum)
 }
 
 // RecordUnsavedBan records the answer that a ban is in force on the creator's server, and not saved yet.
@@ -160,24 +160,24 @@ func (c *Call) RecordUnsavedBan(now time.Duration, userID string, acknowledgemen
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	banned := c.getUser(userID)
-	c.recordBanAnswer(now, banned, acknowledgement, c.checkMirroring(now, c.options.CreatorServer, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt))
+	banned.recordBanAnswer(c, now, acknowledgement, c.checkMirroring(now, c.options.CreatorServer, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt))
 }
 
 // recordBanAnswer starts P4's limit, and requires the ban's event. A repetition names no event, and confirms that of the previous answer,
 // unless the server has lost its disk in between.
-func (c *Call) recordBanAnswer(now time.Duration, banned *user, acknowledgement *pb.Receipt, copyCount int) {
-	creator, previous := c.options.CreatorServer, banned.lastBan
-	banned.lastBan = receipt{at: now, server: creator, eventID: string(acknowledgement.GetEventId()), copyCount: copyCount, sightedAt: never}
-	isRepetition := banned.lastBan.eventID == ""
+func (u *user) recordBanAnswer(c *Call, now time.Duration, acknowledgement *pb.Receipt, copyCount int) {
+	creator, previous := c.options.CreatorServer, u.lastBan
+	u.lastBan = receipt{at: now, server: creator, eventID: string(acknowledgement.GetEventId()), copyCount: copyCount, sightedAt: never}
+	isRepetition := u.lastBan.eventID == ""
 	if isRepetition && len(c.timeline.listDiskLosses(creator, previous.at, now)) == 0 {
-		banned.lastBan.eventID, banned.lastBan.copyCount = previous.eventID, max(copyCount, previous.copyCount)
+		u.lastBan.eventID, u.lastBan.copyCount = previous.eventID, max(copyCount, previous.copyCount)
 	}
-	if banned.lastBan.eventID != "" && (!isRepetition || copyCount > previous.copyCount) {
-		c.receipts = append(c.receipts, banned.lastBan)
+	if u.lastBan.eventID != "" && (!isRepetition || copyCount > previous.copyCount) {
+		c.receipts = append(c.receipts, u.lastBan)
 	}
-	banned.banAcknowledgedAt = min(banned.banAcknowledgedAt, now)
-	for _, m := range banned.memberships {
-		if m.leftAt.load() >= banned.banRequestedAt {
+	u.banAcknowledgedAt = min(u.banAcknowledgedAt, now)
+	for _, m := range u.memberships {
+		if m.leftAt.load() >= u.banRequestedAt {
 			m.banAcknowledgedAt.storeMin(now)
 		}
 	}

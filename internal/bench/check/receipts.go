@@ -12,14 +12,9 @@ const faultStartDelay = time.Second
 // checkMirroring checks is_mirrored of an event that was requested at requestedAt, and written no earlier than
 // writtenAfter. It returns how many mirrors must have the event. It needs c.mutex.
 func (c *Call) checkMirroring(now time.Duration, server int, acknowledgement *pb.Receipt, needsQuorum bool, subject *membership, writtenAfter, requestedAt time.Duration) (copyCount int) {
-	if len(acknowledgement.GetEventId()) == 0 {
+	if len(acknowledgement.GetEventId()) == 0 && subject != nil { // The repetition of a ban has no event either, and waits for the mirrors.
 		return countStatedCopies(acknowledgement, 1)
 	}
-	return c.checkMirrorCount(now, server, acknowledgement, needsQuorum, subject, writtenAfter, requestedAt)
-}
-
-// checkMirrorCount is checkMirroring, also for a receipt without an event.
-func (c *Call) checkMirrorCount(now time.Duration, server int, acknowledgement *pb.Receipt, needsQuorum bool, subject *membership, writtenAfter, requestedAt time.Duration) (copyCount int) {
 	c.report.Checks[P1]++
 	home := &c.timeline.servers[server]
 	neededCount, reachedCount, settledCount := 1, 0, 0

@@ -304,6 +304,23 @@ func TestUnsavedRemovalIsWrittenAgainForALaterJoin(t *testing.T) {
 	}
 }
 
+func TestUnsavedEndOfACallIsNotRepeatedByTheNextMeetings(t *testing.T) {
+	simulateRoom(t, 3, func(base *fixture) {
+		f := newRestrictionFixture(base)
+		f.Servers[serverC].Crash()
+		var eventIDs []string
+		for _, delay := range []time.Duration{0, time.Minute, time.Hour} {
+			time.Sleep(delay)
+			err := restrictions["end of the call"](f.Context(), f)
+			f.requireNoError(f.verifyUnsaved(err, serverC))
+			eventIDs = append(eventIDs, string(client.FindUnsavedReceipt(err).EventId))
+		}
+		if eventIDs[0] == "" || eventIDs[1] != "" || eventIDs[2] == "" {
+			f.Errorf("the requests have written the events %x, expected none only for the second", eventIDs)
+		}
+	})
+}
+
 func TestRepetitionWritesALostRestrictionAgain(t *testing.T) {
 	for name, changeDisk := range map[string]func(*Server) error{"snapshot": restoreFirstCopy, "wipe": (*Server).WipeData} {
 		t.Run(name, func(t *testing.T) {

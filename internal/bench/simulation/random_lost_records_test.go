@@ -42,7 +42,7 @@ func (b *lostBranch) newRooms(via *Server, user string) rollcallv1connect.RoomSe
 func (b *lostBranch) requestDecision(ctx context.Context, via *Server, user string, isExcluded bool) (err error) {
 	switch userID := b.formatUserID(serverA, user); {
 	case user[0] == 's':
-		_, err = newNodeAdmin(via).SetAccess(ctx, &pb.SetAccessRequest{UserId: userID, IsDenied: isExcluded})
+		_, err = inForceAdmin{newNodeAdmin(via), b.fixture}.SetAccess(ctx, &pb.SetAccessRequest{UserId: userID, IsDenied: isExcluded})
 	case isExcluded:
 		_, err = b.newRooms(via, creatorName).BanUser(ctx, &pb.BanUserRequest{RoomId: b.roomID, UserId: userID})
 	default:

@@ -150,7 +150,7 @@ func (s *Service) describeTightening(roomID, moderatorID string, setting *roomgr
 			return true
 		}
 		present := r.GetSettings().GetNumber(setting)
-		return r.GetState().HasHadSecondUser() && (number > present || number == present && number > 0)
+		return roomgraph.Attendance{Graph: r.GetState()}.HasHadSecondUser() && (number > present || number == present && number > 0)
 	}
 	return described
 }

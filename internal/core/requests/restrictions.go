@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
@@ -17,6 +18,10 @@ import (
 // A restriction is pending from its write to its first success. The same request is a repetition while that write is pending and still in force.
 // It commits nothing, and waits for the whole log, which has the write. After a success the request writes again, because the state
 // alone does not show a concurrent unban or join. See journal/decisions/failures/unsaved-restrictions.md.
+
+// maxRepetitionAge is how long a write stays pending. A caller need not repeat it, and the same request in the next meeting must also cover
+// the joins that this server has not seen.
+const maxRepetitionAge = time.Hour
 
 // restriction describes one request. Its functions run in the iteration of the write, before it.
 type restriction struct {
@@ -80,8 +85,8 @@ type restrictionWrite struct {
 func (w *restrictionWrite) execute(change func() (*event.Event, error)) (committed *event.Event, err error) {
 	table := w.service.rooms
 	previous := restrictionState(table.Accounts.ReadWriteValue(w.digest))
-	if previous.isPending() {
-		if w.repeated, err = w.findEffect(elapsed.Time(previous / 2)); w.repeated != nil || err != nil {
+	if writtenAt := elapsed.Time(previous / 2); previous.isPending() && table.GetElapsedTime() < writtenAt.Add(maxRepetitionAge) {
+		if w.repeated, err = w.findEffect(writtenAt); w.repeated != nil || err != nil {
 			w.state = previous
 			return nil, err
 		}

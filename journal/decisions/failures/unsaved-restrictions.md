@@ -24,6 +24,8 @@ Neither the SDKs nor the pages repeat the request. A repetition in the backgroun
 "No success yet" is one of the write values that write epochs use. They are bounded, replicated, mirrored and known to release 0.4. Safety does not depend on it: without the value the request writes again, and either way it waits for the whole log.
 That wait is conservative. A repetition in a second cut is unsaved although the write was copied in between.
 
+The first design kept the value until a success. A model that reviewed it noted that few callers repeat, so the next meeting's `EndCall` could have missed a cut-off server's members. It now lasts an hour.
+
 A device whose lease has fired has no entry, and rejoins by itself. So a removal is also written again if any lease of the call has fired since, as far as the room has seen since its load.
 
 A level or setting that equals the present one counts as a restriction, since the server cannot tell whether another moderator's tightening to it is saved.
