@@ -261,13 +261,9 @@ func (c *call) banUser(stepIndex int) {
 			c.recorder.addRecord(record{kind: recordBanRequest, subject: stepIndex, at: d.Clock.GetElapsed()})
 		}
 		response, err := services.Rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.roomID, UserId: c.formatUserID(stepIndex)})
-		unsaved := client.FindUnsavedReceipt(err)
-		if err == nil && !response.GetReceipt().GetIsMirrored() && slices.Contains(d.PreviousServers, c.Servers[0]) {
-			unsaved = response.GetReceipt() // Release 0.4 has no other way to say so.
-		}
-		if err == nil && unsaved == nil {
+		if err == nil {
 			c.recorder.addRecord(record{kind: recordBanReceipt, subject: stepIndex, at: d.Clock.GetElapsed(), receipt: response.GetReceipt()})
-		} else if unsaved != nil {
+		} else if unsaved := client.FindUnsavedReceipt(err); unsaved != nil {
 			c.recorder.addRecord(record{kind: recordUnsavedBan, subject: stepIndex, at: d.Clock.GetElapsed(), receipt: unsaved})
 		}
 		return err
