@@ -35,6 +35,8 @@ A level or setting that equals the present one counts as a restriction, since th
 A redemption waits for the quorum, counts a use, and waits again. The first wait keeps the repetitions during an outage from writing, also those of release 0.4's SDKs, which retry. If the second fails, the use is returned before the answer.
 A redemption that finds the link used up waits for the uses that may still be returned. A crash between the two steps loses one use, as a lost response always has.
 
+The call page gave every link 5,000 uses, which only the test in a browser showed: with one of three servers down, its hall admitted no guest. Its default is now no limit, like the command's. The limits on knocks and on the rate of redemptions remain.
+
 The replay took the greatest count, which would undo a return. Two growing counters, of uses and of returns, were rejected: a lost branch's return would cancel another branch's token. A record now names its run and revision,
 and only a run's own later record can lower the count.
 
