@@ -52,7 +52,8 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
 const isResultUnknown = ({ status }: Response): boolean => status >= 500 || earlyRefusalStatuses.includes(status);
 
 async function sendWrite(urls: ServerUrls, pathname: string, init: RequestInit): Promise<Response> {
-  const abandoned = await listAbandonedWrites(urls.primaryUrl);
+  // A redemption has no token with which to supersede a write, and no earlier write can undo it.
+  const abandoned = pathname.endsWith("/RedeemGuestLink") ? [] : await listAbandonedWrites(urls.primaryUrl);
   const refusal = await supersedeWrites(urls, abandoned, init, pathname.includes(".AdminService/"));
   if (refusal) return refusal;
   let hasReplacedId = false;

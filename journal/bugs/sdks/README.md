@@ -50,3 +50,4 @@
 - [LiveKit sent or captured a device that was off, and lost one that was on](livekit-devices-ignore-the-selection.md)
 - [A click on a download link ended LiveKit's media](livekit-download-ends-the-media.md)
 - [A banned member could stay connected to LiveKit](livekit-participant-escapes-eviction.md)
+- [One failed request kept a browser from redeeming any guest link](failed-request-blocks-redemptions.md)

@@ -19,7 +19,7 @@ test("a guest is told why a knock or a link is refused", async (context) => {
   const visitors = createVisitors(context);
   const chair = await visitors.createHall("Zoning");
   await pressVisible(chair, "Open the call");
-  const link = await shareGuestLink(chair);
+  const link = await shareGuestLink(chair, 5_000);
   const [ana, ben] = [await visitors.enterAsGuest(link, "Ana"), await visitors.enterAsGuest(link, "Ben")];
   await chair.getByText("2 waiting").waitFor();
   await chair.getByLabel("Search the waiting room").fill("ANA");
@@ -35,7 +35,7 @@ test("a guest is told why a knock or a link is refused", async (context) => {
   await pressVisible(findRow(chair, "Waiting room", "Ben"), "Admit");
   await waitForStatus(ben, "Listening", timeoutMs);
   await pressVisible(chair, "Guest links");
-  await chair.getByText("Used 2 times").waitFor();
+  await chair.getByText("Used 2 of 5,000 times").waitFor();
   await checkLayout(chair, "guest-links");
   await pressVisible(chair, "Revoke");
   await chair.getByText("This server has no link").waitFor();
