@@ -91,6 +91,9 @@ func (e *Engine) executeReplication(ready *replication.Ready) {
 	for _, page := range ready.HistoryPages {
 		e.ensurePeer(page.Peer.Name).sendFrames(federation.LaneHistory, page.Frames)
 	}
+	for _, copies := range ready.Restrictions {
+		e.ensurePeer(copies.Peer.Name).sendRestrictions(copies.Frames)
+	}
 	for _, changed := range ready.LinkChanges {
 		e.ensurePeer(changed.Name).updateLinkDemand()
 	}

@@ -128,6 +128,8 @@ type Engine struct {
 
 	replication *replication.Machine
 	peers       map[string]*peer
+	// nextBacklogCheckAt is when checkRestrictionBacklogs reads the links again.
+	nextBacklogCheckAt clock.Time
 
 	calls        *call.Machine
 	edges        map[*call.Edge]*EdgeLink
@@ -177,7 +179,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
-		GetSigningKey: options.GetSigningKey, Directory: options.Directory, GetQueuedSize: e.getQueuedSize,
+		GetSigningKey: options.GetSigningKey, Directory: options.Directory, GetQueuedSize: e.getQueuedSize, GetEventAllowance: e.getEventAllowance,
 		IsBehind:        func() bool { return e.calls.IsOverloaded() || e.rooms.Deferred.Count() > 0 },
 		ServerStartedAt: e.recovery.GetStartTime(), CreatedAt: options.Clock.Now(),
 	})

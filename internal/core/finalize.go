@@ -23,10 +23,12 @@ func (e *Engine) finalizeBatch() {
 		e.commitDueLeaves()
 		e.renewOwnEntries()
 	}
+	e.checkRestrictionBacklogs()
 	e.replication.StartComparisons()
 	e.replication.ResumeExchanges()
 	e.visitDirtyRooms(e.finalizeRoom)
 	e.replication.ClearDirtyRooms()
+	replication.DeferredPushes{Machine: e.replication}.SendDeferredEvents()
 	finalizeDerivedTables(e)
 	var position *pb.BatchPosition
 	if open := e.loop.Pipeline.GetPosition(); open.RunID != 0 {

@@ -298,6 +298,8 @@ type testLink struct {
 	queue      chan testMessage
 	closed     chan struct{}
 	stopped    sync.WaitGroup
+	// lacksAllowance makes the sender defer its call events.
+	lacksAllowance atomic.Bool
 
 	mu sync.Mutex
 	// isDropping discards what is sent, as a link does just before it is noticed to be dead.
@@ -322,6 +324,9 @@ func (l *testLink) GetPeerName() string { return l.peerName }
 func (l *testLink) Close(error)         {}
 
 func (l *testLink) Send(lane federation.Lane, payload []byte) bool {
+	if lane == federation.LaneRestrictions {
+		return true // All lanes share one queue here, in which a copy could pass nothing.
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.recording != nil {

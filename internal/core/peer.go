@@ -1,11 +1,15 @@
 package core
 
 import (
+	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -16,6 +20,8 @@ const (
 	// Each message counts queuedMessageOverhead more.
 	maxQueuedSize         = 8 << 20
 	queuedMessageOverhead = 256
+	// maxRenewalWait bounds the backlog of a peer that defers no pushes. P2: limits.LeaseDelay + 10 s = 30 s.
+	maxRenewalWait = limits.MaxSilence - limits.LeaseDelay
 )
 
 // peer is one server's link, and the bounds on what it may send.
@@ -25,7 +31,10 @@ type peer struct {
 	link   federation.Link
 	// releaseLink is set while a link is required.
 	releaseLink func()
-	quota       *inbound.Quota
+	// restrictionQuota is that of the restrictions lane, which must not wait for the others.
+	quota, restrictionQuota *inbound.Quota
+	// hasFreshRenewal is set once the present link has brought a renewal in time.
+	hasFreshRenewal bool
 	// queuedSize is the bytes of the peer's messages that wait for loads. queueDrained is nil unless a lane waits for it to fall.
 	queuedSize   int
 	queueDrained chan struct{}
@@ -38,7 +47,7 @@ type peer struct {
 func (e *Engine) ensurePeer(name string) *peer {
 	found := e.peers[name]
 	if found == nil {
-		found = &peer{Peer: e.replication.EnsurePeer(name), engine: e, quota: inbound.NewQuota()}
+		found = &peer{Peer: e.replication.EnsurePeer(name), engine: e, quota: inbound.NewQuota(), restrictionQuota: inbound.NewQuota()}
 		e.peers[name] = found
 	}
 	return found
@@ -72,7 +81,7 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 func (e *Engine) HandleLinkDown(link federation.Link) {
 	_ = e.update(func() error {
 		p := e.ensurePeer(link.GetPeerName())
-		p.link = nil
+		p.link, p.hasFreshRenewal = nil, false
 		e.replication.HandleLinkDown(p.Peer)
 		e.options.Metrics.replicationLag.DeleteLabelValues(p.Name)
 		return nil
@@ -91,10 +100,46 @@ func (p *peer) updateLinkDemand() {
 }
 
 func (e *Engine) getQueuedSize(p *replication.Peer) int {
-	if reporter, isReporter := e.ensurePeer(p.Name).link.(federation.QueueReporter); isReporter {
+	if reporter, isReporter := e.ensurePeer(p.Name).link.(federation.FlowController); isReporter {
 		return reporter.GetQueuedSize(federation.LaneEvents)
 	}
 	return 0
+}
+
+func (e *Engine) getEventAllowance(p *replication.Peer) int {
+	if controller, isController := e.ensurePeer(p.Name).link.(federation.FlowController); isController {
+		return controller.GetEventAllowance()
+	}
+	return math.MaxInt
+}
+
+// checkRestrictionBacklogs must precede the publication of a batch's confirmations.
+func (e *Engine) checkRestrictionBacklogs() {
+	if e.loop.Now < e.nextBacklogCheckAt {
+		return
+	}
+	e.nextBacklogCheckAt = e.loop.Now.Add(tickInterval / 2)
+	for _, p := range e.peers {
+		if controller, isController := p.link.(federation.FlowController); isController {
+			replication.RestrictionsLane{Machine: e.replication}.SetRestrictionBacklog(p.Peer, controller.GetRestrictionBacklog())
+		}
+	}
+}
+
+// checkEventBacklog closes a link on which a renewal has waited for maxRenewalWait, since the next one catches up from checkpoints.
+// It spares a link that has never been current, whose successor would only repeat the same summaries.
+func (p *peer) checkEventBacklog(arrivedAt clock.Time) {
+	p.hasFreshRenewal = p.hasFreshRenewal || p.renewalLag <= limits.RosterFreshness
+	if wait := p.engine.loop.Now.Sub(arrivedAt); arrivedAt != 0 && wait > maxRenewalWait && p.hasFreshRenewal && p.link != nil {
+		p.link.Close(fmt.Errorf("%w: a renewal has waited for %v", federation.ErrBacklog, wait.Round(tickInterval)))
+	}
+}
+
+// sendRestrictions takes frames that other peers share.
+func (p *peer) sendRestrictions(frames [][]byte) {
+	for _, frame := range frames {
+		p.sendFrames(federation.LaneRestrictions, [][]byte{slices.Clip(frame)})
+	}
 }
 
 // sendFrames sends on the present link, if there is one, once the open batch is durable.

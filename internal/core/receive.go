@@ -20,15 +20,19 @@ import (
 
 // This file applies the inputs of package inbound.
 
-// HandleMessages implements federation.Handler for the events and history lanes. An error closes the link.
+// HandleMessages implements federation.Handler for the events, history and restrictions lanes. An error closes the link.
 func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, frames []federation.Message) error {
 	from := &sender{link: link, lane: lane}
 	receivedAt := e.options.Clock.Now()
 	var backlog <-chan struct{}
-	err := e.submit(&task{lane: peerLane, change: func() error {
+	loopLane, isRestriction := peerLane, lane == federation.LaneRestrictions
+	if isRestriction {
+		loopLane = controlLane
+	}
+	err := e.submit(&task{lane: loopLane, change: func() error {
 		from.peer, from.hasReplayed = e.ensurePeer(link.GetPeerName()), e.recovery.HasReplayed()
 		backlog = from.queueDrained
-		if e.loop.Pipeline.IsFull() {
+		if e.loop.Pipeline.IsFull() && !isRestriction {
 			backlog = e.loop.Pipeline.GetReleased()
 		}
 		return nil
@@ -39,11 +43,15 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 	if err != nil {
 		return err
 	}
+	quota := from.quota
+	if isRestriction {
+		quota = from.restrictionQuota
+	}
 	return inbound.HandleFrames(inbound.Options{
-		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: from.quota, Stopped: e.stopped, Store: e.options.Store,
+		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: quota, Stopped: e.stopped, Store: e.options.Store,
 		ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt, WaitForDowntime: func() { waitForDowntime(e.loop.ElapsedClock, e.options.Clock) },
 		Apply: func(inputs []inbound.Input) (int, time.Duration, error) {
-			return e.submitGroup(task{lane: peerLane, needsCommit: true}, len(inputs), func(index int) error { return from.applyInput(inputs[index]) })
+			return e.submitGroup(task{lane: loopLane, needsCommit: true}, len(inputs), func(index int) error { return from.applyInput(inputs[index]) })
 		},
 	}, frames)
 }
@@ -65,9 +73,9 @@ func (from *sender) applyInput(input inbound.Input) error {
 	}
 	switch body := input.Body.(type) {
 	case *pb.ReplicationMessage_Renewal:
-		return from.handleRenewal(body.Renewal, replication.FullRenewal, input.Dating)
+		return from.handleRenewal(body.Renewal, replication.FullRenewal, input)
 	case *pb.ReplicationMessage_PartialRenewal:
-		return from.handleRenewal(body.PartialRenewal, replication.PartialRenewal, input.Dating)
+		return from.handleRenewal(body.PartialRenewal, replication.PartialRenewal, input)
 	case *pb.ReplicationMessage_ReturnedRenewal:
 		from.handleReturnedRenewal(body.ReturnedRenewal, input.Dating)
 	case inbound.Announcement:
@@ -101,9 +109,11 @@ func (from *sender) applyInput(input inbound.Input) error {
 	return nil
 }
 
-func (p *peer) handleRenewal(renewal *pb.Renewal, kind replication.RenewalKind, dating clock.Dating) error {
+func (p *peer) handleRenewal(renewal *pb.Renewal, kind replication.RenewalKind, input inbound.Input) error {
+	dating := input.Dating
 	p.endSilence()
 	p.renewalLag = p.engine.loop.Now.Sub(dating.ConvertTime(clock.Time(renewal.AsOfUs)))
+	p.checkEventBacklog(input.ArrivedAt)
 	p.engine.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(p.renewalLag.Seconds())
 	return p.engine.replication.HandleRenewal(p.Peer, renewal, kind, dating)
 }
@@ -146,6 +156,13 @@ func (from *sender) applyRoomInput(r *rooms.Room, input inbound.Input) {
 			source := r.EnsureOrigin(from.Name)
 			r.Backlog.ObserveBacklog(source, body.Events)
 			r.ApplyPeerEvents(source, body, from.lane)
+		}
+	case inbound.Restrictions:
+		if r != nil && r.Own.IsParticipant {
+			source := r.EnsureOrigin(from.Name)
+			r.Backlog.ObserveBacklog(source, body)
+			r.ApplyPeerEvents(source, inbound.Events{Events: body}, from.lane)
+			replication.RestrictionsLane{Machine: from.engine.replication}.CheckRestrictions(source, body, r.GetState().HasAllEvents)
 		}
 	case *pb.KnockMessage:
 		if isLinked {
@@ -207,6 +224,12 @@ func (e *Engine) applyOriginInput(r *rooms.Room, o *replication.Origin, body any
 		r.HandleDeletions(o, body)
 	case inbound.HistoryRequest:
 		e.replication.ServeHistory(o, body.Cursors)
+	case inbound.ControlRequest:
+		replication.RestrictionsLane{Machine: e.replication}.ServeControlRequest(o, body.Cursors)
+	case *pb.ReplicationMessage_HasMoreControlEvents:
+		replication.RestrictionsLane{Machine: e.replication}.FinishControlRequest(o, body.HasMoreControlEvents)
+	case inbound.DeferredLeaves:
+		replication.DeferredPushes{Machine: e.replication}.HandleDeferredLeaves(o, body)
 	case inbound.WithheldCursors:
 		o.SetWithheldCursors(body)
 	case inbound.HistoryPageEnd:

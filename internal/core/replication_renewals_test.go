@@ -239,3 +239,18 @@ func TestRosterComparisonOmitsARevokedServer(t *testing.T) {
 		}
 	})
 }
+
+// P6, P3: renewals that are too old to add a member still keep those that are shown.
+func TestLateRenewalsKeepShownMembersAndAddNone(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, devices := f.startCall(abc[:2])
+		link := f.getLink("a", "b")
+		link.configure(func() { link.extraDelay = limits.RosterFreshness + 2*time.Second })
+		f.servers["a"].join("late", roomID)
+		time.Sleep(2 * limits.EntryTTL)
+		f.expectRoster(roomID, []string{"b"}, "@u:a", "@u:b")
+		if view := devices[1].getView(); view.additions["@u:a"] != 1 || view.additions["@late:a"] != 0 {
+			t.Errorf("the additions are %v, expected @u:a once and no @late:a", view.additions)
+		}
+	})
+}

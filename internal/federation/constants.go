@@ -62,6 +62,10 @@ const (
 	// laneCredit is how many bytes of one lane may wait for the receiver's Handler when a message
 	// begins.
 	laneCredit = 16 << 20
+	// eventCreditSpacing is the consumed cost after which the credit of LaneEvents is reported.
+	eventCreditSpacing = 32 << 10
+	// maxBatchCost bounds the messages of one call of the Handler.
+	maxBatchCost = 256 << 10
 	// messageOverhead is charged to queues and credit for each message, so that they bound counts too.
 	messageOverhead = 64
 	// maxBatchSize bounds the lane data of one write.

@@ -1,6 +1,8 @@
 package federation
 
 import (
+	"errors"
+
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
@@ -23,11 +25,16 @@ const (
 	LaneMirrorBacklog
 	// LaneSealed carries the members' sealed messages and their receipts.
 	LaneSealed
+	// LaneRestrictions carries copies of the restrictions on LaneEvents; see restrictions.go. It needs limits.RestrictionsLaneVersion.
+	LaneRestrictions
 	laneCount
 )
 
 // lanesByPriority differs from the lanes' numbers, which are part of the protocol.
-var lanesByPriority = [laneCount]Lane{LaneEvents, LaneMirror, LaneKeys, LaneHistory, LaneSealed, LaneMirrorBacklog}
+var lanesByPriority = [laneCount]Lane{LaneRestrictions, LaneEvents, LaneMirror, LaneKeys, LaneHistory, LaneSealed, LaneMirrorBacklog}
+
+// ErrBacklog is the cause with which a Handler closes a link whose messages it cannot apply in time.
+var ErrBacklog = errors.New("this server is behind on the link's events")
 
 // MaxMessageSize bounds the payload of one message on any lane.
 const MaxMessageSize = 16 << 20
@@ -39,16 +46,22 @@ type Link interface {
 	GetPeerName() string
 	// Send queues payload, which the caller must not change afterwards. It never blocks. It returns
 	// false if it dropped payload, because the link is closed or the lane's queue is full. A full
-	// LaneEvents or LaneMirror closes the link, so those lanes never have a gap.
+	// LaneEvents, LaneMirror or LaneRestrictions closes the link, so those lanes never have a gap.
 	Send(lane Lane, payload []byte) bool
 	// Close ends the link without blocking. It is dialled again while the peer is required.
 	Close(cause error)
 }
 
-// QueueReporter is a Link whose sender can pace itself.
-type QueueReporter interface {
+// FlowController is a Link whose lanes can have a backlog.
+type FlowController interface {
 	// GetQueuedSize returns the bytes that wait in the send queue of lane.
 	GetQueuedSize(lane Lane) int
+	// GetEventAllowance returns how many more bytes on LaneEvents the peer can apply in about a second. It may be negative, and
+	// is math.MaxInt unless the peer or the path has recently been behind.
+	GetEventAllowance() int
+	// GetRestrictionBacklog returns zero unless this server is late with messages of the peer that may have a restriction. It then
+	// returns when the first of them was written. A delay of the path never makes it late.
+	GetRestrictionBacklog() (writtenAt clock.Time)
 }
 
 // GetProtocolVersion returns the LinkHello.protocol_version of the peer of link. A Link without a handshake has that of this release.
@@ -83,6 +96,10 @@ func TakeKeyLoss(link Link) bool {
 type Message struct {
 	Payload []byte
 	Dating  clock.Dating
+	// ReceivedAt is when the link read the last byte of Payload.
+	ReceivedAt clock.Time
+	// endCost is the total cost of the lane's messages up to and including this one.
+	endCost int64
 }
 
 // Handler receives the links of a Network. For one peer, HandleLinkUp precedes every message of the
@@ -90,7 +107,8 @@ type Message struct {
 type Handler interface {
 	HandleLinkUp(link Link)
 	// HandleMessages gets the next waiting messages of a lane, and takes ownership of their payloads. Each lane of each
-	// link has its own goroutine, so blocking applies backpressure to that lane only. An error closes the link.
+	// link has its own goroutine, so blocking applies backpressure to that lane only. An error closes the link. The payloads
+	// of LaneEvents must stay unchanged, because those of a peer without LaneRestrictions may be passed for that lane too.
 	HandleMessages(link Link, lane Lane, messages []Message) error
 	HandleLinkDown(link Link)
 }

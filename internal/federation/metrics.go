@@ -20,7 +20,7 @@ const (
 
 // Label values, by index.
 var (
-	laneNames       = [laneCount]string{"events", "mirror", "keys", "history", "mirror_backlog", "sealed"}
+	laneNames       = [laneCount]string{"events", "mirror", "keys", "history", "mirror_backlog", "sealed", "restrictions"}
 	dropReasonNames = [dropReasonCount]string{"link_closed", "queue_full", "too_large", "expired"}
 	pathNames       = [...]string{"direct", "relayed"}
 	closeClasses    = [...]struct {
@@ -28,7 +28,7 @@ var (
 		cause error
 	}{
 		{"other", nil}, {"silent", errSilent}, {"idle", errIdle}, {"replaced", errReplaced}, {"closed_by_peer", errClosedByPeer},
-		{"queue_full", errQueueFull}, {"congested", errCongested}, {"protocol", errProtocol},
+		{"queue_full", errQueueFull}, {"congested", errCongested}, {"protocol", errProtocol}, {"backlog", ErrBacklog},
 		{"revoked", directory.ErrRevoked}, {"retired_key", directory.ErrKeyNotCurrent},
 	}
 )

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -34,6 +35,8 @@ type session struct {
 	instanceChecked <-chan struct{}
 
 	inbound [laneCount]inboundLane
+	// restrictionSource is the lane whose messages the Handler gets for LaneRestrictions.
+	restrictionSource Lane
 
 	// mutex guards the fields below. It is taken after Network.mutex, and never held across I/O.
 	mutex sync.Mutex
@@ -42,6 +45,7 @@ type session struct {
 	closeCause               error
 	echo                     clock.Echo
 	window                   sendWindow
+	allowance                eventAllowance
 	outbound                 [laneCount]outboundLane
 	// pendingFrames are credit and control frames for the next write.
 	pendingFrames []byte
@@ -74,6 +78,9 @@ func newSession(n *Network, p *peer, c *connection) *session {
 		lastRequiredAt:       now,
 		// The peer's first frame can take a round trip, which is about half of the handshake.
 		silenceStart: now.Add(min(now.Sub(c.openedAt)/2, deadSilence)),
+	}
+	if c.peerHello.GetProtocolVersion() >= limits.RestrictionsLaneVersion {
+		s.restrictionSource = LaneRestrictions
 	}
 	s.window.forgetCapacity()
 	if c.verdict == nil {
@@ -219,6 +226,7 @@ func (s *session) checkTimers(now clock.Time, isRequired, hasStalled bool) error
 		s.isHeartbeatDue = true
 		wakeGoroutine(s.writable)
 	}
+	s.sampleAllowance(now)
 	return s.window.checkProgress(s.silenceStart, now)
 }
 

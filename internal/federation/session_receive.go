@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -24,9 +25,14 @@ type inboundLane struct {
 	readable chan struct{}
 
 	consumedCost atomic.Int64
+	// reportedCost is the last consumedCost that the lane's goroutine has reported to the peer.
+	reportedCost int64
 
-	mutex    sync.Mutex // guards messages
+	mutex sync.Mutex // guards the fields below
+	// messages includes those that the Handler is working on.
 	messages []Message
+	// scannedCost is the endCost of the last message that runRestrictions has passed on.
+	scannedCost int64
 }
 
 // runReader reads frames until the session closes or fails.
@@ -104,7 +110,7 @@ func (s *session) hasQueuedMessage() bool {
 // Send, so time in the peer's queue counts as age.
 func (s *session) beginMessage(c *connection, fields [4]int64, batchDating clock.Dating) error {
 	laneIndex, size, age, chunkSize := fields[0], fields[1], fields[2], fields[3]
-	if laneIndex >= int64(laneCount) || s.inbound[laneIndex].hasBegun {
+	if laneIndex >= int64(laneCount) || s.inbound[laneIndex].hasBegun || Lane(laneIndex) == LaneRestrictions && s.restrictionSource != LaneRestrictions {
 		return fmt.Errorf("%w: a message cannot begin on lane %d", errProtocol, laneIndex)
 	}
 	if size > MaxMessageSize {
@@ -141,16 +147,29 @@ func (s *session) readChunk(c *connection, laneIndex, chunkSize int64) error {
 	if len(lane.partial.Payload) < cap(payload) {
 		return nil
 	}
+	lane.partial.ReceivedAt, lane.partial.endCost = clock.Time(c.lastReadAt.Load()), lane.begunCost
 	lane.mutex.Lock()
 	lane.messages = append(lane.messages, lane.partial)
 	lane.mutex.Unlock()
 	lane.partial, lane.hasBegun = Message{}, false
+	if s.wakeLane(Lane(laneIndex)); Lane(laneIndex) == s.restrictionSource {
+		s.wakeLane(LaneRestrictions)
+	}
+	return nil
+}
+
+// wakeLane starts the goroutine of a lane at its first message.
+func (s *session) wakeLane(laneIndex Lane) {
+	lane := &s.inbound[laneIndex]
 	if lane.readable == nil {
 		lane.readable = make(chan struct{}, 1)
-		s.goroutines.Go(func() { s.runLane(Lane(laneIndex)) })
+		if laneIndex == LaneRestrictions {
+			s.goroutines.Go(s.runRestrictions)
+		} else {
+			s.goroutines.Go(func() { s.runLane(laneIndex) })
+		}
 	}
 	wakeGoroutine(lane.readable)
-	return nil
 }
 
 // readControl handles a frameControl. It installs a directory before the reader continues, so the
@@ -200,9 +219,7 @@ func (s *session) waitForSuccessor() *connection {
 	}
 }
 
-// runLane passes the messages of one lane to the Handler, and returns credit for them.
-func (s *session) runLane(laneIndex Lane) {
-	const maxIdleCapacity, maxBatchCost = 256, 256 << 10
+func (s *session) waitUntilAnnounced() {
 	<-s.announced
 	if s.instanceChecked != nil {
 		select {
@@ -210,39 +227,64 @@ func (s *session) runLane(laneIndex Lane) {
 		case <-s.closed:
 		}
 	}
-	lane := &s.inbound[laneIndex]
-	var messages []Message
-	var reportedCost int64
-	for {
+}
+
+// runLane passes the messages of one lane to the Handler, and returns credit for them.
+func (s *session) runLane(laneIndex Lane) {
+	s.waitUntilAnnounced()
+	// A batch's credit returns at its end, and the peer measures the rate of LaneEvents by it.
+	lane, costLimit := &s.inbound[laneIndex], min(getCreditSpacing(laneIndex, limits.ProtocolVersion), maxBatchCost)
+	for !s.isClosed.Load() {
+		lane.mutex.Lock()
+		batch := selectBatch(lane.messages, costLimit)
+		lane.mutex.Unlock()
+		if len(batch) > 0 {
+			s.handleBatch(laneIndex, batch)
+			s.consumeMessages(laneIndex, len(batch))
+			continue
+		}
 		select {
 		case <-lane.readable:
 		case <-s.closed:
 			return
 		}
-		lane.mutex.Lock()
-		messages, lane.messages = lane.messages, messages[:0]
-		lane.mutex.Unlock()
-		for rest := messages; len(rest) > 0; {
-			if s.isClosed.Load() {
-				return
-			}
-			count, cost := 0, int64(0)
-			for ; count < len(rest) && cost < maxBatchCost; count++ {
-				cost += computeCost(len(rest[count].Payload))
-			}
-			if err := s.handler.HandleMessages(s, laneIndex, rest[:count]); err != nil {
-				s.Close(fmt.Errorf("lane %s: %w", laneNames[laneIndex], err))
-			}
-			clear(rest[:count])
-			rest = rest[count:]
-			if consumedCost := lane.consumedCost.Add(cost); consumedCost-reportedCost >= laneCredit/8 {
-				reportedCost = consumedCost
-				s.sendCredit(laneIndex, consumedCost)
-			}
-		}
-		if cap(messages) > maxIdleCapacity {
-			messages = nil
-		}
+	}
+}
+
+// selectBatch returns the shortest prefix of messages that reaches costLimit, or all of them.
+func selectBatch(messages []Message, costLimit int64) []Message {
+	count := 0
+	for cost := int64(0); count < len(messages) && cost < costLimit; count++ {
+		cost += computeCost(len(messages[count].Payload))
+	}
+	return messages[:count:count]
+}
+
+func (s *session) handleBatch(lane Lane, batch []Message) {
+	if err := s.handler.HandleMessages(s, lane, batch); err != nil {
+		s.Close(fmt.Errorf("lane %s: %w", laneNames[lane], err))
+	}
+}
+
+// consumeMessages removes the first count messages of a lane, and returns their credit.
+func (s *session) consumeMessages(laneIndex Lane, count int) {
+	const maxIdleCapacity = 256
+	lane := &s.inbound[laneIndex]
+	lane.mutex.Lock()
+	consumedCost := lane.messages[count-1].endCost
+	lane.consumedCost.Store(consumedCost)
+	switch clear(lane.messages[:count]); {
+	case count < len(lane.messages):
+		lane.messages = lane.messages[count:]
+	case cap(lane.messages) <= maxIdleCapacity:
+		lane.messages = lane.messages[:0]
+	default:
+		lane.messages = nil
+	}
+	lane.mutex.Unlock()
+	if consumedCost-lane.reportedCost >= getCreditSpacing(laneIndex, limits.ProtocolVersion) {
+		lane.reportedCost = consumedCost
+		s.sendCredit(laneIndex, consumedCost)
 	}
 }
 

@@ -31,8 +31,8 @@ type outboundLane struct {
 	sentSize   int
 	hasBegun   bool
 	queuedCost int64
-	// begunCost-consumedCost is an upper bound of what waits for the peer's Handler.
-	begunCost, consumedCost int64
+	// These are totals. begunCost-consumedCost is an upper bound of what waits for the peer's Handler.
+	enqueuedCost, begunCost, consumedCost int64
 	// hasDropped is set by the drop of a message from the open link, until TakeKeyLoss.
 	hasDropped bool
 }
@@ -62,13 +62,13 @@ func (s *session) Send(lane Lane, payload []byte) bool {
 		return true
 	}
 	s.peer.counters.dropCounts[lane][reason].Add(1)
-	if reason != dropClosed && lane <= LaneMirror {
+	if reason != dropClosed && (lane <= LaneMirror || lane == LaneRestrictions) {
 		s.Close(fmt.Errorf("%w: lane %s refused a message of %d bytes (%s)", errQueueFull, laneNames[lane], len(payload), dropReasonNames[reason]))
 	}
 	return false
 }
 
-// GetQueuedSize implements QueueReporter.
+// GetQueuedSize implements FlowController.
 func (s *session) GetQueuedSize(lane Lane) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -90,6 +90,7 @@ func (s *session) enqueueMessage(lane Lane, message outboundMessage) (_ dropReas
 	}
 	queue.messages = append(queue.messages, message)
 	queue.queuedCost += cost
+	queue.enqueuedCost += cost
 	return 0, true
 }
 

@@ -22,6 +22,8 @@ const (
 	keyWindowSize     = 128 << 10
 	keyWindowLifetime = 3 * time.Minute
 	minWindowSize     = 8 << 10
+	// eventWindowSize is what LaneEvents may have in flight until a probe shows delay. A restriction waits for it: 4.1 s at 256 kbit/s.
+	eventWindowSize = 128 << 10
 	// maxWindowGain bounds the growth per round trip, because the burst allowance of a rate limiter
 	// looks like a fast path.
 	maxWindowGain = 4
@@ -77,8 +79,8 @@ type probe struct {
 	exceedsInitialWindow bool
 }
 
-// sendWindow bounds the bytes that the lanes below LaneEvents have between the two applications,
-// and with them the time that an event spends behind those lanes in sockets and middleboxes. Its
+// sendWindow bounds the bytes that the lanes below LaneRestrictions have between the two applications,
+// and with them the time that a restriction or an event spends behind them in sockets and middleboxes. Its
 // size is the measured delivery rate times the round trip plus a target delay. It is pure.
 type sendWindow struct {
 	size int64
@@ -87,6 +89,8 @@ type sendWindow struct {
 	// floorSize is the least size while probes show little delay: a low rate then shows low demand, not
 	// low capacity.
 	floorSize int64
+	// eventFloorSize is the least size for LaneEvents.
+	eventFloorSize int64
 	// measuredSize is the size that the last sample alone supports, or zero. It bounds LaneMirrorBacklog, for which
 	// nothing waits, so that a refill never fills floorSize on a path that is too slow for it.
 	measuredSize int64
@@ -123,7 +127,7 @@ func (w *sendWindow) getShare(size int64) int64 { return max(size/max(w.shareCou
 // forgetCapacity returns to the size that is safe on an unknown path.
 func (w *sendWindow) forgetCapacity() {
 	w.size, w.floorSize, w.secondWindowUntil, w.isDraining = w.getShare(initialWindowSize), w.getShare(initialWindowSize), 0, false
-	w.measuredSize, w.keyWindowUntil = 0, 0
+	w.measuredSize, w.keyWindowUntil, w.eventFloorSize = 0, 0, eventWindowSize
 }
 
 // beginBatch returns how many bytes the next write should carry. A quarter of the window keeps
@@ -142,8 +146,10 @@ func (w *sendWindow) beginBatch(now clock.Time) int64 {
 // getAllowance returns how many more bytes lane may send now, which may be negative.
 func (w *sendWindow) getAllowance(lane Lane) int64 {
 	switch {
-	case lane == LaneEvents:
+	case lane == LaneRestrictions:
 		return math.MaxInt64
+	case lane == LaneEvents:
+		return max(w.size, w.eventFloorSize) - (w.sent[lane] - w.acked[lane]) // No other lane delays it.
 	case w.isDraining:
 		return laneReserve - w.getWindowedFlightSize()
 	}
@@ -200,7 +206,7 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 	share, queueDelay := float64(roundTrip)/float64(max(roundTrip, acked.sendDuration)), min(transit-w.baseTransit, roundTrip)
 	w.resize(int64(share*float64(w.acked.computeTotal()-acked.ackedTotal)), queueDelay, now)
 	if queueDelay >= w.getTargetDelay()/2 {
-		w.keyWindowUntil = 0
+		w.keyWindowUntil, w.eventFloorSize = 0, 0
 	} else if share*float64(w.acked[LaneKeys]-acked.ackedKeySize) >= float64(w.getShare(initialWindowSize))*3/4 && w.measuredSize >= w.getShare(keyWindowSize)*3/4 {
 		w.keyWindowUntil = now.Add(keyWindowLifetime)
 	}
@@ -249,7 +255,7 @@ func (w *sendWindow) checkProgress(since, now clock.Time) error {
 func (w *sendWindow) getFlightSize() int64 { return w.sent.computeTotal() - w.acked.computeTotal() }
 
 func (w *sendWindow) getWindowedFlightSize() int64 {
-	return w.getFlightSize() - (w.sent[LaneEvents] - w.acked[LaneEvents])
+	return w.getFlightSize() - (w.sent[LaneEvents] - w.acked[LaneEvents]) - (w.sent[LaneRestrictions] - w.acked[LaneRestrictions])
 }
 
 func (w *sendWindow) getTargetDelay() time.Duration {

@@ -53,6 +53,11 @@ func (o *Origin) GetConfirmedAt() clock.Time {
 	return o.confirmedAt
 }
 
+// GetLimitedConfirmedAt returns what devices are told of GetConfirmedAt, which is at most Roster.ConfirmationLimit.
+func (o *Origin) GetLimitedConfirmedAt() clock.Time {
+	return min(o.GetConfirmedAt(), cmp.Or(o.roster.ConfirmationLimit, o.GetConfirmedAt()))
+}
+
 // GetRenewedAt returns the last full renewal, first-hand or second-hand. It covers every entry.
 func (o *Origin) GetRenewedAt() clock.Time {
 	if o.isCovered && o.Source.RenewedAt >= o.coveredAt {
@@ -190,15 +195,26 @@ func (o *Origin) Follow(now clock.Time) bool {
 	if now.Sub(o.Source.ConfirmedAt) > limits.RosterFreshness {
 		return false
 	}
+	o.cover()
+	o.admit(func(entry *Entry) bool {
+		return (!o.IsAbsent(entry) || o.absences.Audience > AudienceNone) && (!o.KeepsExclusions || !entry.WasExcluded())
+	})
+	return true
+}
+
+// Extend applies the latest renewal of Source, which must cover every live entry, to the dates of a detached origin. It admits no
+// entry, so that renewal may have any age.
+func (o *Origin) Extend() {
+	o.cover()
+	o.Detach()
+}
+
+func (o *Origin) cover() {
 	previousRenewalAt := o.GetCoveredAt()
 	if !o.isCovered {
 		o.isCovered, o.coveredAt = true, o.Source.ConfirmedAt
 	}
 	o.applyAbsences(previousRenewalAt)
-	o.admit(func(entry *Entry) bool {
-		return (!o.IsAbsent(entry) || o.absences.Audience > AudienceNone) && (!o.KeepsExclusions || !entry.WasExcluded())
-	})
-	return true
 }
 
 // ApplyForwarded applies a second-hand renewal. renewedAt is the forwarder's GetRenewedAt, and entryRenewedAt has its
@@ -282,7 +298,7 @@ func (o *Origin) hide(entry *Entry, reason pb.LeaveReason) {
 	}
 	if entry.isShown {
 		if !entry.IsUnconfirmed() {
-			entry.hiddenConfirmedAt = o.GetConfirmedAt()
+			entry.hiddenConfirmedAt = o.GetLimitedConfirmedAt()
 		}
 		o.addHidden(entry)
 		o.setShown(entry, false, -1)

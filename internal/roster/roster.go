@@ -91,6 +91,8 @@ type ExclusionRule func(*Entry) pb.LeaveReason
 type Roster struct {
 	// IsSuspect is nil, or reports whether an event that cannot be checked yet may exclude an entry. That entry stays unconfirmed.
 	IsSuspect func(*Entry) bool
+	// ConfirmationLimit is zero, or the latest confirmation that devices may be told, since any member may have been excluded since.
+	ConfirmationLimit clock.Time
 
 	getExclusion ExclusionRule
 	origins      []*Origin

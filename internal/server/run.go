@@ -45,6 +45,8 @@ type run struct {
 	mirror       *mirror.Mirror
 	elapsedClock *elapsed.Clock
 	peerBoots    *elapsed.PeerBoots
+	// beforeReplication is that of Options.
+	beforeReplication func(lane federation.Lane, size int)
 	// linkClosed wakes savePeerBoots.
 	linkClosed chan struct{}
 	// loaded is closed once engine is set, or the load has failed.
@@ -131,7 +133,7 @@ func (s *server) serveStore(ctx context.Context) error {
 	if isCopy {
 		s.Logger.Warn("the data directory is a copy and may be old, so this start waits for every mirror", "data_directory", s.Config.DataDirectory)
 	}
-	err = s.executeRun(ctx, &run{store: opened}, startedAt)
+	err = s.executeRun(ctx, &run{beforeReplication: s.BeforeReplication, store: opened}, startedAt)
 	if ctx.Err() != nil {
 		_ = opened.MarkStopped() // After a failure, a copy of the store counts as one of a running server.
 	}
@@ -444,6 +446,11 @@ func (r *run) HandleMessages(link federation.Link, lane federation.Lane, message
 	case federation.LaneMirror, federation.LaneMirrorBacklog:
 		return r.mirror.HandleMessages(link, lane, messages)
 	default:
+		if r.beforeReplication != nil {
+			for _, message := range messages {
+				r.beforeReplication(lane, len(message.Payload))
+			}
+		}
 		return r.engine.HandleMessages(link, lane, messages)
 	}
 }

@@ -33,6 +33,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/panics"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/edge"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -78,6 +79,8 @@ type Options struct {
 	AdoptionDelay time.Duration
 	// BeforeApply is that of store.Options.
 	BeforeApply func(size, rowCount int)
+	// BeforeReplication is nil outside the simulation, where it takes the time that a slow processor needs for size bytes of a peer's lane.
+	BeforeReplication func(lane federation.Lane, size int)
 	// GraphTuning is nil outside the simulation.
 	GraphTuning *graph.Tuning
 	// MirrorQuota, in bytes, replaces limits.mirror_quota_mib. It is zero outside the simulation, whose logs are under 1 MiB.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/platform/marker"
@@ -60,6 +62,8 @@ type Server struct {
 	wrapConnection func(net.Conn) net.Conn
 	// editOptions, if set, changes the options of each later process.
 	editOptions func(*server.Options)
+	// replicationRates has, for each lane, the bytes of one peer that the server applies in a second, if they are limited.
+	replicationRates sync.Map
 	// process is nil while the server is killed.
 	process atomic.Pointer[process]
 }
@@ -147,6 +151,7 @@ func (s *Server) Start() error {
 		Directory:         directory.NewHolder(f.cluster.Directory, func([]byte) error { return nil }),
 		GraphTuning:       f.newGraphTuning(started.clock),
 		AdoptionDelay:     f.adoptionDelay,
+		BeforeReplication: func(lane federation.Lane, size int) { s.delayReplication(ctx, lane, size) },
 		MirrorQuota:       s.mirrorQuota,
 		LeaderDeviceCount: f.leaderDeviceCount,
 		Terminate:         termination.Done(),
@@ -274,6 +279,30 @@ func (s *Server) SetClockOffset(offset time.Duration) error {
 
 // SetSyncDelay sets how long each later fsync of the write-ahead log takes; see maxDelayedLogSize.
 func (s *Server) SetSyncDelay(delay time.Duration) { s.disk.syncDelay.Store(int64(delay)) }
+
+// SetReplicationRate makes the server apply bytesPerSecond of each peer on each of lanes, as a slow processor would. Zero ends the limit.
+func (s *Server) SetReplicationRate(bytesPerSecond int, lanes ...federation.Lane) {
+	for _, lane := range lanes {
+		if bytesPerSecond == 0 {
+			s.replicationRates.Delete(lane)
+		} else {
+			s.replicationRates.Store(lane, bytesPerSecond)
+		}
+	}
+}
+
+func (s *Server) delayReplication(ctx context.Context, lane federation.Lane, size int) {
+	for remaining := time.Duration(size) * time.Second; remaining > 0 && ctx.Err() == nil; {
+		rate, isLimited := s.replicationRates.Load(lane)
+		if !isLimited {
+			return
+		}
+		bytesPerSecond := time.Duration(rate.(int))
+		step := min(remaining/bytesPerSecond+1, 10*pollInterval)
+		time.Sleep(step)
+		remaining -= step * bytesPerSecond
+	}
+}
 
 // CountWrites returns how many writes the server has made to its disk.
 func (s *Server) CountWrites() int64 { return s.disk.writeCount.Load() }

@@ -15,6 +15,8 @@ type Input struct {
 	// Message is valid as far as that does not depend on the core's state. Its RoomId is valid if its kind has one.
 	Message *pb.ReplicationMessage
 	Dating  clock.Dating
+	// ArrivedAt is zero, or when the link read the message.
+	ArrivedAt clock.Time
 	// Body is one of the types below, or Message.Body for a message that needs no further decoding.
 	Body any
 }
@@ -98,3 +100,12 @@ type Introduction struct {
 	UserID             string
 	WatermarksByOrigin map[string][]stream.Watermark
 }
+
+// Restrictions are verified control events and grants of the message's room, which may be ahead of their streams.
+type Restrictions []*event.Event
+
+// ControlRequest asks for the control events after Cursors, which are by origin.
+type ControlRequest HistoryRequest
+
+// DeferredLeaves is DeferredLeaves.membership_ids.
+type DeferredLeaves []event.MembershipID

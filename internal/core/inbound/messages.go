@@ -20,6 +20,9 @@ import (
 )
 
 func (r *receiver) handleMessage(message *pb.ReplicationMessage) error {
+	if r.Lane == federation.LaneRestrictions {
+		return r.handleRestrictionMessage(message)
+	}
 	if (r.Lane == federation.LaneHistory) != (message.GetHistoryPage() != nil || message.GetProofPage().GetIsRelayed()) {
 		return errors.New("history pages and relayed proof pages, and nothing else, belong on the history lane")
 	}
@@ -134,6 +137,8 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 		return r.addRequest(body)
 	case *pb.ReplicationMessage_Grants:
 		return r.handleGrants(body.Grants)
+	case *pb.ReplicationMessage_DeferredLeaves:
+		return r.handleDeferredLeaves(body.DeferredLeaves.MembershipIds)
 	case *pb.ReplicationMessage_Knocks:
 		return r.handleKnocks(message.RoomId, body.Knocks)
 	case *pb.ReplicationMessage_ProofPage:
@@ -142,6 +147,18 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 		return r.addInput(body)
 	}
 	return nil
+}
+
+func (r *receiver) handleDeferredLeaves(encoded [][]byte) error {
+	ids := make(DeferredLeaves, len(encoded))
+	for index, id := range encoded {
+		if len(id) != len(event.MembershipID{}) {
+			return fmt.Errorf("deferred leave %d has a membership ID of %d bytes, expected %d", index, len(id), len(event.MembershipID{}))
+		}
+		ids[index] = event.MembershipID(id)
+	}
+	r.Quota.ChargeWork(len(ids) / watermarksPerWorkUnit)
+	return r.addInput(ids)
 }
 
 func validateRoomHash(hash []byte) error {

@@ -76,7 +76,7 @@ func (r *receiver) handleFrame(received federation.Message) error {
 		r.peerElapsedTime = elapsed.Time(*frame.ElapsedOffsetUs + int64(received.Dating.PeerSentAt))
 	}
 	for _, message := range frame.Messages {
-		r.current = Input{Message: message, Dating: received.Dating}
+		r.current = Input{Message: message, Dating: received.Dating, ArrivedAt: received.ReceivedAt}
 		if err := r.handleMessage(message); err != nil {
 			return err
 		}

@@ -34,16 +34,16 @@ func (r *Room) DescribeOrigins() (described []*pb.RoomOrigin) {
 }
 
 func (o *Origin) getPublication() publishedOrigin {
-	publication := publishedOrigin{isFollowing: o.Entries.IsFollowing(), entryDatesVersion: o.Entries.GetEntryDatesVersion(), linkEpoch: o.publishedEpoch}
+	publication := publishedOrigin{isFollowing: o.Entries.IsFollowing() && o.Room.Roster.ConfirmationLimit == 0, entryDatesVersion: o.Entries.GetEntryDatesVersion(), linkEpoch: o.publishedEpoch}
 	if !publication.isFollowing {
-		publication.confirmedAt, publication.renewedAt, publication.coveredAt = o.Entries.GetConfirmedAt(), o.Entries.GetRenewedAt(), o.Entries.GetCoveredAt()
+		publication.confirmedAt, publication.renewedAt, publication.coveredAt = o.Entries.GetLimitedConfirmedAt(), o.Entries.GetRenewedAt(), o.Entries.GetCoveredAt()
 	}
 	return publication
 }
 
 func (o *Origin) describeOrigin() *pb.RoomOrigin {
 	described := &pb.RoomOrigin{
-		ServerName: o.Peer.Name, ConfirmedAtUs: int64(o.Entries.GetConfirmedAt()), IsFollowing: o.Entries.IsFollowing(),
+		ServerName: o.Peer.Name, ConfirmedAtUs: int64(o.Entries.GetLimitedConfirmedAt()), IsFollowing: o.getPublication().isFollowing,
 		LinkEpoch: o.publishedEpoch, IsUrgent: o.needsConfirmation, RenewedAtUs: int64(o.Entries.GetRenewedAt()),
 	}
 	if o != o.Room.Own { // A new leader inherits leases instead.

@@ -17,6 +17,6 @@
 //
 // The order on a link is part of the protocol: events, then the summaries whose watermarks include them, then the
 // renewal that covers both. The owner therefore finalises each batch of writes by calling
-// [Machine.ReplicateRoom] for each dirty room, [Machine.SendRenewals] and [Machine.TakeFrames], and sends the
+// [Machine.ReplicateRoom] for each dirty room, [DeferredPushes.SendDeferredEvents], [Machine.SendRenewals] and [Machine.TakeFrames], and sends the
 // frames once the batch is durable.
 package replication

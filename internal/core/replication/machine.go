@@ -25,6 +25,8 @@ type Options struct {
 	Directory     Directory
 	// GetQueuedSize returns the bytes that wait on the events lane of a peer's link.
 	GetQueuedSize func(*Peer) int
+	// GetEventAllowance returns how many more bytes on that lane the peer can apply in time.
+	GetEventAllowance func(*Peer) int
 	// IsBehind reports whether this server has more work than it can do in time.
 	IsBehind func() bool
 }
@@ -74,6 +76,8 @@ type Ready struct {
 	ReadLimits []OriginReadLimit
 	// HistoryPages are sent on the history lane, once the open batch is durable.
 	HistoryPages []Outgoing
+	// Restrictions are sent on the restrictions lane likewise.
+	Restrictions []Outgoing
 	// LinkChanges has the peers whose NeedsLink may have changed.
 	LinkChanges []*Peer
 	// Charges has the work that each peer has caused, by which the owner delays that peer's next messages.
@@ -142,7 +146,7 @@ type Machine struct {
 func New(options Options) *Machine {
 	m := &Machine{options: options, peers: make(map[string]*Peer), timedRooms: make(map[*Room]struct{})}
 	m.announcer = announcer{machine: m, searches: make(map[string]*Room)}
-	m.pacer = pacer{getQueuedSize: options.GetQueuedSize, congestedPeers: make(map[*Peer]struct{})}
+	m.pacer = pacer{getQueuedSize: options.GetQueuedSize, congestedPeers: make(map[*Peer]struct{}), getEventAllowance: options.GetEventAllowance, deferringPeers: make(map[*Peer]struct{})}
 	m.refusalTimer = newRefusalTimer(options)
 	m.self = m.EnsurePeer(options.ServerName)
 	m.self.incarnation = options.Incarnation

@@ -3,7 +3,7 @@ package replication
 import "slices"
 
 // A full events lane closes its link, and the next link would be sent the same summaries and answers. So those wait
-// while the lane's queue is long. Pushes and renewals never wait.
+// while the lane's queue is long. Renewals never wait.
 
 // exchangePriority orders the exchanges that wait for a link.
 type exchangePriority uint8
@@ -27,14 +27,21 @@ type pacer struct {
 	getQueuedSize func(*Peer) int
 	// congestedPeers may have postponed exchanges.
 	congestedPeers map[*Peer]struct{}
+	// getEventAllowance is that of Options. deferringPeers may have deferred pushes; see deferral.go.
+	getEventAllowance func(*Peer) int
+	deferringPeers    map[*Peer]struct{}
 }
 
 func (c *pacer) isCongested(p *Peer, priority exchangePriority) bool {
-	queuedSize := c.getQueuedSize(p)
+	return c.getQueuedSize(p)+p.getFrameSize() >= maxQueuedSizes[priority] || priority == priorityIdle && !c.hasAllowance(p)
+}
+
+// getFrameSize returns the bytes that the open batch has for the events lane.
+func (p *Peer) getFrameSize() (size int) {
 	for _, frame := range p.frames {
-		queuedSize += len(frame)
+		size += len(frame)
 	}
-	return queuedSize >= maxQueuedSizes[priority]
+	return size
 }
 
 // postponeIfCongested reports whether the exchange with o must wait for a later finalisation, and then schedules that.

@@ -31,6 +31,8 @@ type Peer struct {
 	detachedAt clock.Time
 	// heardAt is when a renewal last advanced ConfirmedAt. That has happened at least every outageThreshold since heardSince.
 	heardAt, heardSince clock.Time
+	// extendedAt is the last scan of extendEntries.
+	extendedAt clock.Time
 	// nextExpiryAt is the earliest time of the next scan of detached.
 	nextExpiryAt clock.Time
 	// publishedConfirmedAt is the ConfirmedAt that the edges have.
@@ -61,6 +63,11 @@ type Peer struct {
 
 	// postponed has the origins whose exchanges wait for the link's queue; see pacing.go.
 	postponed [priorityCount][]*Origin
+	// deferred has the origins whose pushes wait for the peer, and nextDeferralClass is the queue whose turn it is; see deferral.go.
+	deferred          [deferralClassCount][]*Origin
+	nextDeferralClass deferralClass
+	// confirmationLimit is zero unless this server is late with the peer's restrictions.
+	confirmationLimit clock.Time
 	// frames is the encoded messages of the open batch for the events lane.
 	frames [][]byte
 }
@@ -144,6 +151,8 @@ func (m *Machine) HandleLinkDown(p *Peer) {
 	p.isLinked, p.frames, p.unreachableOrigins, p.deferredRooms = false, nil, nil, nil
 	clear(p.awaitingRenewal)
 	clear(p.postponed[:])
+	clear(p.deferred[:])
+	RestrictionsLane{m}.SetRestrictionBacklog(p, 0)
 	for shared := range p.origins {
 		m.detachOrigin(shared)
 		mayHaveJoined := m.now < shared.bootstrapAccessUntil && !shared.Room.Own.IsParticipant

@@ -32,10 +32,12 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 	if r.Outgoing = nil; len(r.ListRemoteOrigins()) == 0 {
 		return
 	}
-	pushes := encodePushes(r, outgoing)
+	pushes, restrictions := encodePushes(r, outgoing), encodeRestrictions(r, outgoing)
+	var proofPushes [][]byte
 	if proofs != nil {
-		pushes = append(pushes, EncodeFrame(&pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_ProofPage{ProofPage: proofs}}))
+		proofPushes = append(proofPushes, EncodeFrame(&pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_ProofPage{ProofPage: proofs}}))
 	}
+	pushes = append(pushes, proofPushes...)
 	var watermarks []*pb.StreamMark
 	renewals := forwardedRenewalCache{}
 	for _, remote := range r.ListRemoteOrigins() {
@@ -69,6 +71,8 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			if !mayRead {
 				// The summary or refusal below keeps renewals from covering the events that are left out.
 				readable, remote.needsSummary = encodePushes(r, remote.selectReadable(outgoing)), true
+			} else if (RestrictionsLane{m}).sendRestrictions(remote.Peer, restrictions...); (DeferredPushes{m}).deferPushes(remote, outgoing) {
+				readable = proofPushes
 			}
 			for _, push := range readable {
 				m.sendEncodedToPeer(remote.Peer, push)
@@ -78,7 +82,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		// A peer with the whole control graph applies the pushed events, so the answer need not read them back from the store.
 		var applicable []*event.Event
 		if isAnswer {
-			if lacksControlEvents := m.sendControlEvents(remote, remote.request); !lacksControlEvents && remote.isPushing && remote.IsParticipant {
+			if lacksControlEvents := m.sendControlEvents(remote, remote.request); !lacksControlEvents && remote.isPushing && remote.IsParticipant && remote.deferral.cursors == nil {
 				applicable = outgoing
 			}
 			remote.needsControlEvents = false
@@ -97,6 +101,8 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 				m.sendRefusal(remote.Peer, r.ID, "", newNotInRoomError(remote.Peer.Name))
 			}
 			remote.isPushing, remote.hasAskedForWatermarks = false, remote.isAwaitingWatermarks
+		case remote.deferral.cursors != nil && !isAnswer && !remote.needsAnswer:
+			remote.deferral.needsSummary = remote.deferral.needsSummary || remote.needsSummary
 		case isAnswer || remote.needsSummary || remote.needsAnswer:
 			if watermarks == nil {
 				watermarks = r.encodeWatermarks()
@@ -105,6 +111,9 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 				GrantExchange{m}.offerGrants(remote)
 			}
 			m.sendSummary(remote, &pb.RoomSummary{Marks: watermarks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID}, renewals)
+		}
+		if isAnswer && mayRead {
+			DeferredPushes{m}.endDeferral(remote)
 		}
 		remote.needsSummary, remote.needsAnswer = false, false
 	}
@@ -161,23 +170,28 @@ func listSigned(events []*event.Event) []*pb.SignedEvent {
 
 // sendControlEvents sends the control events, of any origin, that the peer's watermarks lack, and reports whether there are any.
 func (m *Machine) sendControlEvents(recipient *Origin, watermarks map[string][]stream.Watermark) (isLacking bool) {
+	events, isTruncated := m.readControlEvents(recipient, watermarks)
+	if len(events) > 0 {
+		m.SendToPeer(recipient.Peer, NewEventsMessage(recipient.Room.ID, &pb.EventBatch{Events: events}))
+	}
+	return len(events) > 0 || isTruncated
+}
+
+func (m *Machine) readControlEvents(recipient *Origin, watermarks map[string][]stream.Watermark) (events []*pb.SignedEvent, isTruncated bool) {
 	r, sizeLimit := recipient.Room, maxOutsideAnswerSize
 	if recipient.IsParticipant {
 		sizeLimit = MaxAnswerSize
 	}
 	cursors := r.listControlCursors(recipient, watermarks)
-	events := m.readEvents(recipient, cursors, sizeLimit)
+	events = m.readEvents(recipient, cursors, sizeLimit)
 	var missingCount uint64
 	for _, cursor := range cursors {
 		missingCount += r.GetWatermark(cursor.Stream).Complete - cursor.Complete
 	}
 	if uint64(len(events)) < missingCount {
-		events = append(m.readFirstEvents(recipient, cursors), events...)
+		return append(m.readFirstEvents(recipient, cursors), events...), true
 	}
-	if len(events) > 0 {
-		m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
-	}
-	return missingCount > 0
+	return events, false
 }
 
 // readFirstEvents returns the create event and one of the recipient's own, if cursors lack them. A truncated answer
@@ -222,8 +236,8 @@ func (r *Room) listControlCursors(recipient *Origin, watermarks map[string][]str
 
 // sendOwnEntries brings the peer up to date with this server's call entries, at a cost set by the
 // live members and not by history. Only the origin may send a checkpoint: anyone else could use one
-// to hide a leave. pushed has the events that precede the answer in its batch.
-func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermark, pushed []*event.Event) {
+// to hide a leave. pushed has the events that precede the answer in its batch. It reports whether it has sent each missing event.
+func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermark, pushed []*event.Event) (isWhole bool) {
 	r := recipient.Room
 	var cursors []stream.Watermark
 	var missingCount uint64
@@ -246,7 +260,7 @@ func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermar
 	}
 	switch {
 	case missingCount == 0:
-		return
+		return true
 	case missingCount <= uint64(2*r.Own.Entries.CountEntries()+CheckpointThreshold) && !slices.ContainsFunc(cursors, r.hasDeletionAfter):
 		batch.Events, batch.Checkpoint = m.readEvents(recipient, cursors, MaxAnswerSize), nil
 	default:
@@ -259,6 +273,7 @@ func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermar
 		m.chargeWork(recipient.Peer, len(batch.Events))
 	}
 	m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, batch))
+	return batch.Checkpoint == nil && uint64(len(batch.Events)) >= missingCount
 }
 
 // readEvents returns about sizeLimit bytes of the events after each cursor, charged to the reader.

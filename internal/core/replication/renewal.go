@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ const (
 	// confirmationPushGap is the jump of a confirmation that is pushed to devices. After a smaller
 	// one, the next keep-alive reply comes before the device's view is stale.
 	confirmationPushGap = limits.KeyFreshness - limits.KeepAliveInterval
+	extensionInterval   = 2 * time.Second
 	// maxSmallCallSize is the largest call whose senders rotate as soon as a member leaves.
 	maxSmallCallSize = 128
 )
@@ -190,6 +192,7 @@ func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Tim
 	if kind == FullRenewal {
 		p.RenewedAt = p.ConfirmedAt
 	}
+	defer m.extendEntries(p)
 	if age := m.now.Sub(confirmedAt); len(p.awaitingRenewal) == 0 || age > limits.RosterFreshness || m.isPartOfBacklog(p, age) {
 		return
 	}
@@ -222,6 +225,26 @@ func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Tim
 	m.detachSilentPeer(p)
 }
 
+// extendEntries applies the last renewal of p to the shown entries of the rooms that it could not attach, because it is too old or
+// leaves are deferred (P6). That may visit every shared room, so it happens once in each RenewalInterval.
+func (m *Machine) extendEntries(p *Peer) {
+	if len(p.detached) == 0 || m.now.Sub(p.extendedAt) < limits.RenewalInterval {
+		return
+	}
+	p.extendedAt = m.now
+	for o := range p.detached {
+		if p.ConfirmedAt.Sub(o.Entries.GetCoveredAt()) < outageThreshold || o.Entries.CountShown() == 0 || !o.hasStatedEvents() {
+			continue
+		}
+		if len(o.deferredLeavers) > 0 {
+			o.Entries.HideLapsed(slices.Collect(maps.Keys(o.deferredLeavers)), m.now)
+			clear(o.deferredLeavers)
+		}
+		o.Entries.Extend()
+		m.MarkDirty(o.Room)
+	}
+}
+
 // isPartOfBacklog reports whether to skip a renewal of this age. A renewal that is almost outageThreshold old
 // attaches every shared room, only for all to be detached again. Doing that for each renewal of a backlog would
 // keep the backlog from ever ending, so one applies in each RenewalInterval.
@@ -231,7 +254,11 @@ func (m *Machine) isPartOfBacklog(p *Peer, age time.Duration) bool {
 
 // isCovered reports whether the origin's renewals refer to exactly the events that this server holds.
 func (o *Origin) isCovered() bool {
-	return o == o.Room.Own || (o.hasStated && o.Streams.IsCoveredBy(o.stated, o.Peer.incarnation))
+	return o == o.Room.Own || o.deferredLeavers == nil && o.hasStatedEvents()
+}
+
+func (o *Origin) hasStatedEvents() bool {
+	return o.hasStated && o.Streams.IsCoveredBy(o.stated, o.Peer.incarnation)
 }
 
 // awaitRenewal makes the peer's next renewal check whether it covers the origin.

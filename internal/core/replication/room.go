@@ -120,6 +120,10 @@ type exchange struct {
 	isResyncing bool
 	// isPostponed says which queues of Peer.postponed have the origin.
 	isPostponed [priorityCount]bool
+	deferral    deferral
+	// deferredLeavers is nil unless the peer holds back leaves. It has the ID prefixes of those that concern a known entry.
+	deferredLeavers map[uint64]struct{}
+	controlRequest  controlRequest
 	// hasRefused is set from the peer's refusal until its next summary.
 	hasRefused bool
 	// isParentFetchDue is set when the peer sent an event with a missing parent.
@@ -180,7 +184,7 @@ func (m *Machine) IsIdle(r *Room, minLinkAge time.Duration) bool {
 		isAwaited, isAsked := remote.IsParticipant || remote.isAwaitingWatermarks, remote.isPushing || remote.hasAskedForWatermarks
 		// Renewals name no room, so nothing would load it again when late ones return on the same link.
 		awaitsRenewal := r.Own.IsParticipant && remote.IsParticipant && remote.Peer.isLinked && remote.Entries.CountEntries() > 0 && !r.history.IsSuspended(remote.Peer.Name)
-		if awaitsRenewal || slices.Contains(remote.isPostponed[:], true) {
+		if awaitsRenewal || slices.Contains(remote.isPostponed[:], true) || remote.deferral.cursors != nil {
 			return true
 		}
 		return r.needsPush && isAwaited && (!isAsked || m.now.Sub(remote.Peer.linkedAt) < minLinkAge) && m.options.Directory.IsActive(remote.Peer.Name)

@@ -177,7 +177,7 @@ func (r *Room) ApplyPeerEvents(o *replication.Origin, input inbound.Events, lane
 	if input.IsCheckpoint {
 		source = graph.FromCheckpoint
 	}
-	r.table.Replication.HandleEvents(o, input.Events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
+	r.table.Replication.HandleEvents(o, input.Events, lane != federation.LaneEvents, func(received *event.Event, mayStore bool) bool {
 		isNew := mayStore && r.ApplyEvent(received, source)
 		if !isNew {
 			r.Control.ObserveEvent(received)

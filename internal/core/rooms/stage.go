@@ -29,6 +29,8 @@ type Stage struct {
 	policy *stagePolicy
 	// isStale is set while roster.Entry.Stage may be out of date.
 	isStale bool
+	// isSuspended is isSuspensionDue as of the last Refresh.
+	isSuspended bool
 	// awaitsParents is set if a role may depend on a control parent of a grant that the graph lacks.
 	awaitsParents bool
 	// nextExpiryAt is zero if no grant will expire.
@@ -234,7 +236,20 @@ func (s *Stage) updateEntry(entry *roster.Entry) {
 		return
 	}
 	s.loadGrants().Clock.ObserveHand(handUs)
-	entry.SetStage(s.grants.DeriveStage(&policy.Policy, entry.UserID, handUs, s.getTime()))
+	stage := s.grants.DeriveStage(&policy.Policy, entry.UserID, handUs, s.getTime())
+	if s.isSuspended && event.MaySend(stage.Role) {
+		stage.Role = pb.StageRole_STAGE_ROLE_AUDIENCE
+	}
+	entry.SetStage(stage)
+}
+
+// suspensionDelay is the age of Roster.ConfirmationLimit from which nobody on a stage may send, since anyone may have lost that right.
+// P9: the limit is up to 1 s after the restriction, and devices decrypt for 5 s more.
+const suspensionDelay = 3 * time.Second
+
+func (s *Stage) isSuspensionDue() bool {
+	limit := s.room.Roster.ConfirmationLimit
+	return limit != 0 && s.room.table.Now.Sub(limit) >= suspensionDelay && s.Exists()
 }
 
 // getTime does not fix the elapsed clock, which may yet learn of a downtime.
@@ -247,6 +262,9 @@ func (s *Stage) Refresh() {
 	r := s.room
 	if s.policy != nil && s.policy.HasStage && s.policy.directory != r.table.Directory.Get() {
 		s.policy, s.isStale = nil, true
+	}
+	if s.isSuspended != s.isSuspensionDue() {
+		s.isSuspended, s.isStale = !s.isSuspended, true
 	}
 	if s.estimateGap(); s.isStale || s.isExpiryDue() {
 		grants, oldestLoweredUs := s.loadGrants(), int64(math.MaxInt64)
@@ -263,11 +281,13 @@ func (s *Stage) Refresh() {
 	}
 }
 
-func (s *Stage) hasTimer() bool { return s.nextExpiryAt != 0 && s.room.Roster.Len() > 0 }
+func (s *Stage) hasTimer() bool {
+	return (s.nextExpiryAt != 0 || s.room.Roster.ConfirmationLimit != 0 && s.Exists()) && s.room.Roster.Len() > 0
+}
 
 // runTimer reports whether it must be called again.
 func (s *Stage) runTimer() bool {
-	if s.isExpiryDue() {
+	if s.isExpiryDue() || s.isSuspended != s.isSuspensionDue() {
 		s.room.MarkDirty()
 	}
 	return s.hasTimer()

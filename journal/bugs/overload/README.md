@@ -1,6 +1,8 @@
 # Bugs: overload and admission
 
 - [An account's dead connections blocked the keys of its healthy device](account-frame-memory-blocks-keepalives.md)
+- [A server that was behind on a peer's events removed all that peer's live members](backlog-expires-live-members.md)
+- [A banned device decrypted while its server was behind on the banning server](ban-behind-a-backlog.md)
 - [A burst of device removals timed out in a room of version 2](device-removals-stall-the-server.md)
 - [A joiner's first retry hint took 13 s (K28)](first-retry-hint-is-late.md)
 - [A flood of joiners mutes the members](flood-of-joiners.md)

@@ -43,3 +43,4 @@
 | [undecided-entries](undecided-entries.md) | A failover neither removes nor adds a member that it is unsure of |
 | [panics](panics.md) | A panic restarts the core, and its suspects are refused |
 | [unsaved-restrictions](unsaved-restrictions.md) | A restriction succeeds only once it is saved |
+| [peer-backlog](peer-backlog.md) | Restrictions and renewals pass a slow server's backlog |

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ReplicationFrame is one message on the events lane or the history lane of a link.
+// ReplicationFrame is one message on the events, history or restrictions lane of a link.
 type ReplicationFrame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Messages []*ReplicationMessage  `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
@@ -108,6 +108,9 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_Knocks
 	//	*ReplicationMessage_SummaryReminder
 	//	*ReplicationMessage_Grants
+	//	*ReplicationMessage_DeferredLeaves
+	//	*ReplicationMessage_ControlRequest
+	//	*ReplicationMessage_HasMoreControlEvents
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
 	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
 	RefusedUserId string `protobuf:"bytes,13,opt,name=refused_user_id,json=refusedUserId,proto3" json:"refused_user_id,omitempty"`
@@ -402,6 +405,33 @@ func (x *ReplicationMessage) GetGrants() *GrantMessage {
 	return nil
 }
 
+func (x *ReplicationMessage) GetDeferredLeaves() *DeferredLeaves {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_DeferredLeaves); ok {
+			return x.DeferredLeaves
+		}
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetControlRequest() *HistoryRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_ControlRequest); ok {
+			return x.ControlRequest
+		}
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetHasMoreControlEvents() bool {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_HasMoreControlEvents); ok {
+			return x.HasMoreControlEvents
+		}
+	}
+	return false
+}
+
 func (x *ReplicationMessage) GetRefusedUserId() string {
 	if x != nil {
 		return x.RefusedUserId
@@ -535,6 +565,21 @@ type ReplicationMessage_Grants struct {
 	Grants *GrantMessage `protobuf:"bytes,110,opt,name=grants,proto3,oneof"`
 }
 
+type ReplicationMessage_DeferredLeaves struct {
+	// This and the next two need protocol version 2.
+	DeferredLeaves *DeferredLeaves `protobuf:"bytes,100,opt,name=deferred_leaves,json=deferredLeaves,proto3,oneof"`
+}
+
+type ReplicationMessage_ControlRequest struct {
+	// On the restrictions lane, which also has `events`: asks for the control events that the cursors lack.
+	ControlRequest *HistoryRequest `protobuf:"bytes,101,opt,name=control_request,json=controlRequest,proto3,oneof"`
+}
+
+type ReplicationMessage_HasMoreControlEvents struct {
+	// On the restrictions lane: ends the answer to a `control_request`.
+	HasMoreControlEvents bool `protobuf:"varint,102,opt,name=has_more_control_events,json=hasMoreControlEvents,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Events) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Summary) isReplicationMessage_Body() {}
@@ -588,6 +633,12 @@ func (*ReplicationMessage_Knocks) isReplicationMessage_Body() {}
 func (*ReplicationMessage_SummaryReminder) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Grants) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_DeferredLeaves) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_ControlRequest) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_HasMoreControlEvents) isReplicationMessage_Body() {}
 
 // Introduction says that the sender has just let a server without a copy bootstrap the room. The receiver may answer that server
 // as if it had sent a summary with these fields and `needs_answer`.
@@ -716,6 +767,53 @@ func (x *GrantMessage) GetEvents() []*SignedEvent {
 	return nil
 }
 
+// DeferredLeaves names leaves that the sender holds back, because the receiver is behind. From then on, renewals admit no entry
+// to the room, and cover only the other shown ones.
+type DeferredLeaves struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty once the sender has sent all that it held back.
+	MembershipIds [][]byte `protobuf:"bytes,1,rep,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeferredLeaves) Reset() {
+	*x = DeferredLeaves{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredLeaves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredLeaves) ProtoMessage() {}
+
+func (x *DeferredLeaves) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredLeaves.ProtoReflect.Descriptor instead.
+func (*DeferredLeaves) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeferredLeaves) GetMembershipIds() [][]byte {
+	if x != nil {
+		return x.MembershipIds
+	}
+	return nil
+}
+
 type EventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*SignedEvent         `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -734,7 +832,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +844,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +857,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EventBatch) GetEvents() []*SignedEvent {
@@ -818,7 +916,7 @@ type StreamDeletion struct {
 
 func (x *StreamDeletion) Reset() {
 	*x = StreamDeletion{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +928,7 @@ func (x *StreamDeletion) String() string {
 func (*StreamDeletion) ProtoMessage() {}
 
 func (x *StreamDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +941,7 @@ func (x *StreamDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDeletion.ProtoReflect.Descriptor instead.
 func (*StreamDeletion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamDeletion) GetAnchor() *StreamMark {
@@ -908,7 +1006,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1018,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1031,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Erasure) GetUserHash() []byte {
@@ -1005,7 +1103,7 @@ type StreamMark struct {
 
 func (x *StreamMark) Reset() {
 	*x = StreamMark{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1115,7 @@ func (x *StreamMark) String() string {
 func (*StreamMark) ProtoMessage() {}
 
 func (x *StreamMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1128,7 @@ func (x *StreamMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMark.ProtoReflect.Descriptor instead.
 func (*StreamMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamMark) GetOrigin() string {
@@ -1076,7 +1174,8 @@ func (x *StreamMark) GetDigest() []byte {
 }
 
 // RoomSummary states what the sender has. It also promises that, until a refusal or the end of the
-// link, the sender pushes each new event of its own in this room ahead of its next renewal.
+// link, the sender pushes each new event of its own in this room ahead of its next renewal. While the receiver is
+// behind, call entries and grants may follow later, and so may leaves that a DeferredLeaves names.
 type RoomSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Marks []*StreamMark          `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
@@ -1109,7 +1208,7 @@ type RoomSummary struct {
 
 func (x *RoomSummary) Reset() {
 	*x = RoomSummary{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1220,7 @@ func (x *RoomSummary) String() string {
 func (*RoomSummary) ProtoMessage() {}
 
 func (x *RoomSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1233,7 @@ func (x *RoomSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomSummary.ProtoReflect.Descriptor instead.
 func (*RoomSummary) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoomSummary) GetMarks() []*StreamMark {
@@ -1237,7 +1336,7 @@ type SummaryChanges struct {
 
 func (x *SummaryChanges) Reset() {
 	*x = SummaryChanges{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1348,7 @@ func (x *SummaryChanges) String() string {
 func (*SummaryChanges) ProtoMessage() {}
 
 func (x *SummaryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1361,7 @@ func (x *SummaryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryChanges.ProtoReflect.Descriptor instead.
 func (*SummaryChanges) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SummaryChanges) GetMarks() []*StreamMark {
@@ -1293,7 +1392,7 @@ func (x *SummaryChanges) GetFetchMarkers() []*FetchMarker {
 	return nil
 }
 
-// Renewal says that, in every room summarised on this link, the receiver has been sent each event
+// Renewal says that, in every room summarised on this link, the receiver has been sent or named each leave and control event
 // that the sender committed before `as_of_us`, and each live entry of the sender holds a lease.
 type Renewal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1317,7 +1416,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1428,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1441,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Renewal) GetAsOfUs() int64 {
@@ -1411,7 +1510,7 @@ type Absences struct {
 
 func (x *Absences) Reset() {
 	*x = Absences{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1522,7 @@ func (x *Absences) String() string {
 func (*Absences) ProtoMessage() {}
 
 func (x *Absences) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1535,7 @@ func (x *Absences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absences.ProtoReflect.Descriptor instead.
 func (*Absences) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Absences) GetOverduePrefixes() []uint64 {
@@ -1476,7 +1575,7 @@ type SignedRenewal struct {
 
 func (x *SignedRenewal) Reset() {
 	*x = SignedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1587,7 @@ func (x *SignedRenewal) String() string {
 func (*SignedRenewal) ProtoMessage() {}
 
 func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1600,7 @@ func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRenewal.ProtoReflect.Descriptor instead.
 func (*SignedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SignedRenewal) GetOrigin() string {
@@ -1556,7 +1655,7 @@ type ForwardedRenewal struct {
 
 func (x *ForwardedRenewal) Reset() {
 	*x = ForwardedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1667,7 @@ func (x *ForwardedRenewal) String() string {
 func (*ForwardedRenewal) ProtoMessage() {}
 
 func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1680,7 @@ func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRenewal.ProtoReflect.Descriptor instead.
 func (*ForwardedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForwardedRenewal) GetSignedRenewal() *SignedRenewal {
@@ -1625,7 +1724,7 @@ type RoomOffer struct {
 
 func (x *RoomOffer) Reset() {
 	*x = RoomOffer{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1736,7 @@ func (x *RoomOffer) String() string {
 func (*RoomOffer) ProtoMessage() {}
 
 func (x *RoomOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1749,7 @@ func (x *RoomOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOffer.ProtoReflect.Descriptor instead.
 func (*RoomOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RoomOffer) GetRoomHash() []byte {
@@ -1686,7 +1785,7 @@ type RoomListRequest struct {
 
 func (x *RoomListRequest) Reset() {
 	*x = RoomListRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1797,7 @@ func (x *RoomListRequest) String() string {
 func (*RoomListRequest) ProtoMessage() {}
 
 func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1810,7 @@ func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListRequest.ProtoReflect.Descriptor instead.
 func (*RoomListRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RoomListRequest) GetFirstRoomHash() []byte {
@@ -1734,7 +1833,7 @@ type RoomListPage struct {
 
 func (x *RoomListPage) Reset() {
 	*x = RoomListPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1845,7 @@ func (x *RoomListPage) String() string {
 func (*RoomListPage) ProtoMessage() {}
 
 func (x *RoomListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1858,7 @@ func (x *RoomListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListPage.ProtoReflect.Descriptor instead.
 func (*RoomListPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoomListPage) GetFirstRoomHash() []byte {
@@ -1795,7 +1894,7 @@ type RoomDigest struct {
 
 func (x *RoomDigest) Reset() {
 	*x = RoomDigest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1906,7 @@ func (x *RoomDigest) String() string {
 func (*RoomDigest) ProtoMessage() {}
 
 func (x *RoomDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1919,7 @@ func (x *RoomDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomDigest.ProtoReflect.Descriptor instead.
 func (*RoomDigest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RoomDigest) GetRoomId() string {
@@ -1849,7 +1948,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1960,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1973,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryRequest) GetCursors() []*StreamMark {
@@ -1902,7 +2001,7 @@ type ParentRequest struct {
 
 func (x *ParentRequest) Reset() {
 	*x = ParentRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2013,7 @@ func (x *ParentRequest) String() string {
 func (*ParentRequest) ProtoMessage() {}
 
 func (x *ParentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2026,7 @@ func (x *ParentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentRequest.ProtoReflect.Descriptor instead.
 func (*ParentRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ParentRequest) GetEventIds() [][]byte {
@@ -1952,7 +2051,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2063,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2076,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProofRequest) GetEventIds() [][]byte {
@@ -2027,7 +2126,7 @@ type ProofPage struct {
 
 func (x *ProofPage) Reset() {
 	*x = ProofPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2138,7 @@ func (x *ProofPage) String() string {
 func (*ProofPage) ProtoMessage() {}
 
 func (x *ProofPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2151,7 @@ func (x *ProofPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofPage.ProtoReflect.Descriptor instead.
 func (*ProofPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProofPage) GetLinks() []*ProofLink {
@@ -2106,7 +2205,7 @@ type ProofLink struct {
 
 func (x *ProofLink) Reset() {
 	*x = ProofLink{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2217,7 @@ func (x *ProofLink) String() string {
 func (*ProofLink) ProtoMessage() {}
 
 func (x *ProofLink) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2230,7 @@ func (x *ProofLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofLink.ProtoReflect.Descriptor instead.
 func (*ProofLink) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProofLink) GetEvent() *SignedEvent {
@@ -2166,7 +2265,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2277,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2290,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -2240,7 +2339,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2351,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2364,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -2371,7 +2470,7 @@ type WriteValue struct {
 
 func (x *WriteValue) Reset() {
 	*x = WriteValue{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2482,7 @@ func (x *WriteValue) String() string {
 func (*WriteValue) ProtoMessage() {}
 
 func (x *WriteValue) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2495,7 @@ func (x *WriteValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteValue.ProtoReflect.Descriptor instead.
 func (*WriteValue) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteValue) GetDigest() []byte {
@@ -2433,7 +2532,7 @@ type FetchMarker struct {
 
 func (x *FetchMarker) Reset() {
 	*x = FetchMarker{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2544,7 @@ func (x *FetchMarker) String() string {
 func (*FetchMarker) ProtoMessage() {}
 
 func (x *FetchMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2557,7 @@ func (x *FetchMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchMarker.ProtoReflect.Descriptor instead.
 func (*FetchMarker) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FetchMarker) GetRoomId() string {
@@ -2515,7 +2614,7 @@ type ReadableRange struct {
 
 func (x *ReadableRange) Reset() {
 	*x = ReadableRange{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2626,7 @@ func (x *ReadableRange) String() string {
 func (*ReadableRange) ProtoMessage() {}
 
 func (x *ReadableRange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2639,7 @@ func (x *ReadableRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadableRange.ProtoReflect.Descriptor instead.
 func (*ReadableRange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadableRange) GetRoomId() string {
@@ -2575,7 +2674,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2686,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2699,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -2653,7 +2752,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2764,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2777,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -2778,7 +2877,7 @@ type FirstJoin struct {
 
 func (x *FirstJoin) Reset() {
 	*x = FirstJoin{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2889,7 @@ func (x *FirstJoin) String() string {
 func (*FirstJoin) ProtoMessage() {}
 
 func (x *FirstJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2902,7 @@ func (x *FirstJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstJoin.ProtoReflect.Descriptor instead.
 func (*FirstJoin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FirstJoin) GetPrecedingEventIds() [][]byte {
@@ -2833,7 +2932,7 @@ type OperatorRemoval struct {
 
 func (x *OperatorRemoval) Reset() {
 	*x = OperatorRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2944,7 @@ func (x *OperatorRemoval) String() string {
 func (*OperatorRemoval) ProtoMessage() {}
 
 func (x *OperatorRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2957,7 @@ func (x *OperatorRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorRemoval.ProtoReflect.Descriptor instead.
 func (*OperatorRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OperatorRemoval) GetTargetPrefix() uint64 {
@@ -2897,7 +2996,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3008,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3021,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -2989,7 +3088,7 @@ type JoinTimes struct {
 
 func (x *JoinTimes) Reset() {
 	*x = JoinTimes{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3100,7 @@ func (x *JoinTimes) String() string {
 func (*JoinTimes) ProtoMessage() {}
 
 func (x *JoinTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3113,7 @@ func (x *JoinTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinTimes.ProtoReflect.Descriptor instead.
 func (*JoinTimes) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *JoinTimes) GetEarliestRequestElapsedUs() int64 {
@@ -3064,7 +3163,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3175,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3188,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -3145,7 +3244,7 @@ type PendingRemoval struct {
 
 func (x *PendingRemoval) Reset() {
 	*x = PendingRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3256,7 @@ func (x *PendingRemoval) String() string {
 func (*PendingRemoval) ProtoMessage() {}
 
 func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3269,7 @@ func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRemoval.ProtoReflect.Descriptor instead.
 func (*PendingRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PendingRemoval) GetRoomId() string {
@@ -3241,7 +3340,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3352,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3365,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -3344,7 +3443,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3455,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3468,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -3394,7 +3493,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10ReplicationFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\x12/\n" +
 	"\x11elapsed_offset_us\x18\x02 \x01(\x12H\x00R\x0felapsedOffsetUs\x88\x01\x01B\x14\n" +
-	"\x12_elapsed_offset_us\"\x8e\r\n" +
+	"\x12_elapsed_offset_us\"\xd7\x0e\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -3425,7 +3524,10 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\anotices\x18< \x01(\v2\x1a.rollcall.v1.NoticeMessageH\x00R\anotices\x123\n" +
 	"\x06knocks\x182 \x01(\v2\x19.rollcall.v1.KnockMessageH\x00R\x06knocks\x12+\n" +
 	"\x10summary_reminder\x18= \x01(\bH\x00R\x0fsummaryReminder\x123\n" +
-	"\x06grants\x18n \x01(\v2\x19.rollcall.v1.GrantMessageH\x00R\x06grants\x12&\n" +
+	"\x06grants\x18n \x01(\v2\x19.rollcall.v1.GrantMessageH\x00R\x06grants\x12F\n" +
+	"\x0fdeferred_leaves\x18d \x01(\v2\x1b.rollcall.v1.DeferredLeavesH\x00R\x0edeferredLeaves\x12F\n" +
+	"\x0fcontrol_request\x18e \x01(\v2\x1b.rollcall.v1.HistoryRequestH\x00R\x0econtrolRequest\x127\n" +
+	"\x17has_more_control_events\x18f \x01(\bH\x00R\x14hasMoreControlEvents\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
 	"\x04body\"g\n" +
 	"\fIntroduction\x12(\n" +
@@ -3435,7 +3537,9 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10offered_prefixes\x18\x01 \x03(\x06R\x0fofferedPrefixes\x12-\n" +
 	"\x12requested_prefixes\x18\x02 \x03(\x06R\x11requestedPrefixes\x12\x1b\n" +
 	"\tis_answer\x18\x03 \x01(\bR\bisAnswer\x120\n" +
-	"\x06events\x18\x04 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\"\x8c\x02\n" +
+	"\x06events\x18\x04 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\"7\n" +
+	"\x0eDeferredLeaves\x12%\n" +
+	"\x0emembership_ids\x18\x01 \x03(\fR\rmembershipIds\"\x8c\x02\n" +
 	"\n" +
 	"EventBatch\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x127\n" +
@@ -3675,129 +3779,132 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
 	(*Introduction)(nil),       // 2: rollcall.v1.Introduction
 	(*GrantMessage)(nil),       // 3: rollcall.v1.GrantMessage
-	(*EventBatch)(nil),         // 4: rollcall.v1.EventBatch
-	(*StreamDeletion)(nil),     // 5: rollcall.v1.StreamDeletion
-	(*Erasure)(nil),            // 6: rollcall.v1.Erasure
-	(*StreamMark)(nil),         // 7: rollcall.v1.StreamMark
-	(*RoomSummary)(nil),        // 8: rollcall.v1.RoomSummary
-	(*SummaryChanges)(nil),     // 9: rollcall.v1.SummaryChanges
-	(*Renewal)(nil),            // 10: rollcall.v1.Renewal
-	(*Absences)(nil),           // 11: rollcall.v1.Absences
-	(*SignedRenewal)(nil),      // 12: rollcall.v1.SignedRenewal
-	(*ForwardedRenewal)(nil),   // 13: rollcall.v1.ForwardedRenewal
-	(*RoomOffer)(nil),          // 14: rollcall.v1.RoomOffer
-	(*RoomListRequest)(nil),    // 15: rollcall.v1.RoomListRequest
-	(*RoomListPage)(nil),       // 16: rollcall.v1.RoomListPage
-	(*RoomDigest)(nil),         // 17: rollcall.v1.RoomDigest
-	(*HistoryRequest)(nil),     // 18: rollcall.v1.HistoryRequest
-	(*ParentRequest)(nil),      // 19: rollcall.v1.ParentRequest
-	(*ProofRequest)(nil),       // 20: rollcall.v1.ProofRequest
-	(*ProofPage)(nil),          // 21: rollcall.v1.ProofPage
-	(*ProofLink)(nil),          // 22: rollcall.v1.ProofLink
-	(*RosterReport)(nil),       // 23: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 24: rollcall.v1.LogRecord
-	(*WriteValue)(nil),         // 25: rollcall.v1.WriteValue
-	(*FetchMarker)(nil),        // 26: rollcall.v1.FetchMarker
-	(*ReadableRange)(nil),      // 27: rollcall.v1.ReadableRange
-	(*LocalTombstone)(nil),     // 28: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 29: rollcall.v1.Expiry
-	(*FirstJoin)(nil),          // 30: rollcall.v1.FirstJoin
-	(*OperatorRemoval)(nil),    // 31: rollcall.v1.OperatorRemoval
-	(*JoinRecord)(nil),         // 32: rollcall.v1.JoinRecord
-	(*JoinTimes)(nil),          // 33: rollcall.v1.JoinTimes
-	(*LastRemoval)(nil),        // 34: rollcall.v1.LastRemoval
-	(*PendingRemoval)(nil),     // 35: rollcall.v1.PendingRemoval
-	(*AccessRule)(nil),         // 36: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 37: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 38: rollcall.v1.Error
-	(*NoticeMessage)(nil),      // 39: rollcall.v1.NoticeMessage
-	(*KnockMessage)(nil),       // 40: rollcall.v1.KnockMessage
-	(*SignedEvent)(nil),        // 41: rollcall.v1.SignedEvent
-	(*GuestLinkRecord)(nil),    // 42: rollcall.v1.GuestLinkRecord
-	(*DecisionRecord)(nil),     // 43: rollcall.v1.DecisionRecord
-	(LeaveReason)(0),           // 44: rollcall.v1.LeaveReason
+	(*DeferredLeaves)(nil),     // 4: rollcall.v1.DeferredLeaves
+	(*EventBatch)(nil),         // 5: rollcall.v1.EventBatch
+	(*StreamDeletion)(nil),     // 6: rollcall.v1.StreamDeletion
+	(*Erasure)(nil),            // 7: rollcall.v1.Erasure
+	(*StreamMark)(nil),         // 8: rollcall.v1.StreamMark
+	(*RoomSummary)(nil),        // 9: rollcall.v1.RoomSummary
+	(*SummaryChanges)(nil),     // 10: rollcall.v1.SummaryChanges
+	(*Renewal)(nil),            // 11: rollcall.v1.Renewal
+	(*Absences)(nil),           // 12: rollcall.v1.Absences
+	(*SignedRenewal)(nil),      // 13: rollcall.v1.SignedRenewal
+	(*ForwardedRenewal)(nil),   // 14: rollcall.v1.ForwardedRenewal
+	(*RoomOffer)(nil),          // 15: rollcall.v1.RoomOffer
+	(*RoomListRequest)(nil),    // 16: rollcall.v1.RoomListRequest
+	(*RoomListPage)(nil),       // 17: rollcall.v1.RoomListPage
+	(*RoomDigest)(nil),         // 18: rollcall.v1.RoomDigest
+	(*HistoryRequest)(nil),     // 19: rollcall.v1.HistoryRequest
+	(*ParentRequest)(nil),      // 20: rollcall.v1.ParentRequest
+	(*ProofRequest)(nil),       // 21: rollcall.v1.ProofRequest
+	(*ProofPage)(nil),          // 22: rollcall.v1.ProofPage
+	(*ProofLink)(nil),          // 23: rollcall.v1.ProofLink
+	(*RosterReport)(nil),       // 24: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 25: rollcall.v1.LogRecord
+	(*WriteValue)(nil),         // 26: rollcall.v1.WriteValue
+	(*FetchMarker)(nil),        // 27: rollcall.v1.FetchMarker
+	(*ReadableRange)(nil),      // 28: rollcall.v1.ReadableRange
+	(*LocalTombstone)(nil),     // 29: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 30: rollcall.v1.Expiry
+	(*FirstJoin)(nil),          // 31: rollcall.v1.FirstJoin
+	(*OperatorRemoval)(nil),    // 32: rollcall.v1.OperatorRemoval
+	(*JoinRecord)(nil),         // 33: rollcall.v1.JoinRecord
+	(*JoinTimes)(nil),          // 34: rollcall.v1.JoinTimes
+	(*LastRemoval)(nil),        // 35: rollcall.v1.LastRemoval
+	(*PendingRemoval)(nil),     // 36: rollcall.v1.PendingRemoval
+	(*AccessRule)(nil),         // 37: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 38: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 39: rollcall.v1.Error
+	(*NoticeMessage)(nil),      // 40: rollcall.v1.NoticeMessage
+	(*KnockMessage)(nil),       // 41: rollcall.v1.KnockMessage
+	(*SignedEvent)(nil),        // 42: rollcall.v1.SignedEvent
+	(*GuestLinkRecord)(nil),    // 43: rollcall.v1.GuestLinkRecord
+	(*DecisionRecord)(nil),     // 44: rollcall.v1.DecisionRecord
+	(LeaveReason)(0),           // 45: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
-	4,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
-	8,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
-	10, // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	38, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
-	14, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
-	18, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
-	4,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	23, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
-	19, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
-	10, // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
-	20, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
-	21, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
-	10, // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
-	11, // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
-	15, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
-	16, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
-	9,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
+	5,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
+	9,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
+	11, // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
+	39, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	15, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
+	19, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
+	5,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
+	24, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	20, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
+	11, // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
+	21, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
+	22, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
+	11, // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
+	12, // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
+	16, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
+	17, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
+	10, // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	2,  // 18: rollcall.v1.ReplicationMessage.introduction:type_name -> rollcall.v1.Introduction
-	6,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
-	6,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	39, // 21: rollcall.v1.ReplicationMessage.notices:type_name -> rollcall.v1.NoticeMessage
-	40, // 22: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
+	7,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
+	7,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
+	40, // 21: rollcall.v1.ReplicationMessage.notices:type_name -> rollcall.v1.NoticeMessage
+	41, // 22: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
 	3,  // 23: rollcall.v1.ReplicationMessage.grants:type_name -> rollcall.v1.GrantMessage
-	7,  // 24: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
-	41, // 25: rollcall.v1.GrantMessage.events:type_name -> rollcall.v1.SignedEvent
-	41, // 26: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	7,  // 27: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	5,  // 28: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
-	7,  // 29: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
-	7,  // 30: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
-	7,  // 31: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	13, // 32: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	11, // 33: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	26, // 34: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	7,  // 35: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
-	26, // 36: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	12, // 37: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	12, // 38: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	17, // 39: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
-	7,  // 40: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	22, // 41: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	41, // 42: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	41, // 43: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	36, // 44: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	28, // 45: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	29, // 46: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	32, // 47: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	5,  // 48: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	6,  // 49: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	26, // 50: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	25, // 51: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
-	27, // 52: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
-	42, // 53: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
-	43, // 54: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
-	7,  // 55: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	7,  // 56: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	44, // 57: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	30, // 58: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	32, // 59: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
-	31, // 60: rollcall.v1.Expiry.operator_removals:type_name -> rollcall.v1.OperatorRemoval
-	29, // 61: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	30, // 62: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	33, // 63: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
-	44, // 64: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	25, // 65: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	34, // 66: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	34, // 67: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
-	37, // 68: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	4,  // 24: rollcall.v1.ReplicationMessage.deferred_leaves:type_name -> rollcall.v1.DeferredLeaves
+	19, // 25: rollcall.v1.ReplicationMessage.control_request:type_name -> rollcall.v1.HistoryRequest
+	8,  // 26: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
+	42, // 27: rollcall.v1.GrantMessage.events:type_name -> rollcall.v1.SignedEvent
+	42, // 28: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	8,  // 29: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	6,  // 30: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
+	8,  // 31: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
+	8,  // 32: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	8,  // 33: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	14, // 34: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	12, // 35: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	27, // 36: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	8,  // 37: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
+	27, // 38: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	13, // 39: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	13, // 40: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	18, // 41: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	8,  // 42: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	23, // 43: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	42, // 44: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	42, // 45: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	37, // 46: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	29, // 47: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	30, // 48: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	33, // 49: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	6,  // 50: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	7,  // 51: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	27, // 52: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	26, // 53: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
+	28, // 54: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
+	43, // 55: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
+	44, // 56: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
+	8,  // 57: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	8,  // 58: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
+	45, // 59: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	31, // 60: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	33, // 61: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	32, // 62: rollcall.v1.Expiry.operator_removals:type_name -> rollcall.v1.OperatorRemoval
+	30, // 63: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	31, // 64: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	34, // 65: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
+	45, // 66: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	26, // 67: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	35, // 68: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	35, // 69: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
+	38, // 70: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3838,15 +3945,18 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_Knocks)(nil),
 		(*ReplicationMessage_SummaryReminder)(nil),
 		(*ReplicationMessage_Grants)(nil),
+		(*ReplicationMessage_DeferredLeaves)(nil),
+		(*ReplicationMessage_ControlRequest)(nil),
+		(*ReplicationMessage_HasMoreControlEvents)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[36].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,84 @@
+package core
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func (l *testLink) GetQueuedSize(federation.Lane) int { return 0 }
+func (l *testLink) GetRestrictionBacklog() clock.Time { return 0 }
+
+func (l *testLink) GetEventAllowance() int {
+	if l.lacksAllowance.Load() {
+		return 0
+	}
+	return math.MaxInt
+}
+
+// P2, P3, P4, P6: the room's turn does not come for longer than any timeout.
+func TestDeferredRoomKeepsItsLiveMembersAndLosesItsLeavers(t *testing.T) {
+	for name, updateCount := range map[string]int{"events": 1, "checkpoint": 2 * replication.CheckpointThreshold} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc[:2], func(f *testFederation) {
+				roomID, devices := f.startCall(abc[:2])
+				a, link := f.servers["a"], f.getLink("a", "b")
+				leavers := []*testDevice{a.join("first", roomID), a.join("second", roomID)}
+				time.Sleep(time.Second)
+				link.lacksAllowance.Store(true)
+				for index := range updateCount {
+					devices[0].send(&pb.ClientMessage{RequestId: 3, Body: &pb.ClientMessage_Update{Update: &pb.Update{ApplicationData: fmt.Append(nil, index)}}})
+					time.Sleep(100 * time.Millisecond)
+				}
+				a.join("joiner", roomID)
+				transient := a.join("transient", roomID)
+				time.Sleep(time.Second)
+				transient.leave()
+				for _, leaver := range leavers {
+					leftAt := f.clock.Now()
+					leaver.leave()
+					time.Sleep(5 * time.Second)
+					if view := devices[1].getView(); view.removalConfirmedAt > leftAt || view.removalConfirmedAt < leftAt.Add(-limits.RosterFreshness) {
+						t.Errorf("the removal of %s is confirmed at %v, expected shortly before %v", leaver.userID, view.removalConfirmedAt, leftAt)
+					}
+				}
+				time.Sleep(2 * limits.EntryTTL)
+				f.expectRoster(roomID, []string{"b"}, "@u:a", "@u:b")
+				if age := f.clock.Now().Sub(devices[1].getView().oldestConfirmation); age >= limits.KeyValidity {
+					t.Errorf("the oldest confirmation has the age %v, expected under %v", age, limits.KeyValidity)
+				}
+
+				link.lacksAllowance.Store(false)
+				time.Sleep(3 * time.Second)
+				f.expectRoster(roomID, abc[:2], "@joiner:a", "@u:a", "@u:b")
+				f.expectSameView(devices...)
+				if additions := devices[1].getView().additions; additions["@transient:a"] != 0 || additions["@first:a"] != 1 || additions["@second:a"] != 1 {
+					t.Errorf("the additions are %v, expected no leaver after its leave", additions)
+				}
+			})
+		})
+	}
+}
+
+// P2, P4: release 0.4 ignores a DeferredLeaves.
+func TestLeaveIsNotDeferredForAnEarlierProtocol(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, devices := f.startCall(abc[:2])
+		a := f.servers["a"]
+		_ = a.engine.stage(func() error { a.engine.peers["b"].ProtocolVersion = new(uint32(1)); return nil })
+		f.getLink("a", "b").lacksAllowance.Store(true)
+		a.join("joiner", roomID)
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, []string{"b"}, "@u:a", "@u:b")
+		devices[0].leave()
+		time.Sleep(5 * linkDelay)
+		f.expectRoster(roomID, abc[:2], "@joiner:a", "@u:b")
+	})
+}
