@@ -328,3 +328,20 @@ func TestEventStreamHasEachBanAndSilence(t *testing.T) {
 		}
 	})
 }
+
+// The cut follows the bootstrap's answer, so no server confirms the entry of serverB.
+func TestTimedFloorEndsOnAServerWhoseEntryIsUnconfirmed(t *testing.T) {
+	simulateStage(t, "50", func(f stageFixture) {
+		const duration = 10 * time.Second
+		speaker := f.join(serverA, "speaker")
+		f.giveFloor(speaker, duration)
+		expiresAt, names := time.Now().Add(duration), []string{f.Servers[serverA].Name, f.Servers[serverB].Name}
+		f.Network.SetConditions(names[0], names[1], memnet.Conditions{Latency: 400 * time.Millisecond})
+		f.Servers[serverC].CutPower()
+		time.AfterFunc(700*time.Millisecond, func() { f.Network.CutOneWay(names[1], names[0]) })
+		newcomer := f.joinListener(serverB, "newcomer")
+		f.waitUntil(2*time.Second, verifyRole(speaker, roleFloor, newcomer))
+		time.Sleep(time.Until(expiresAt) + time.Second)
+		f.requireNoError(verifyRole(speaker, pb.StageRole_STAGE_ROLE_AUDIENCE, newcomer)())
+	})
+}

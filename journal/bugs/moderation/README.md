@@ -47,6 +47,7 @@
 - [A second end of the call returned a member to a third server's roster](second-end-call-returns-a-member.md)
 - [The next speaker was a silenced user](silenced-hand-gets-the-floor.md)
 - [Two restarts made an earlier end of the call refuse a rejoin](two-restarts-revive-an-earlier-call-end.md)
+- [A timed floor outlasted its duration on a server that had just entered](unconfirmed-entry-stops-the-floor-timer.md)
 - [The server believed what a Join claimed](unverified-join-claims.md)
 - [A device that was updated after its server's lock ended at the next start](update-after-a-lock-ends-at-a-restart.md)
 - [An update failed for good during a removal that was then undone](update-fails-during-a-provisional-removal.md)
