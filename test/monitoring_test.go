@@ -159,9 +159,12 @@ func TestStatusFailsWhileTheKeyFileLacksTheCurrentKey(t *testing.T) {
 	requireSuccess(t, os.WriteFile(keyPath, []byte(outdatedKeys), 0o600))
 	north.restartServer()
 	north.publishDirectory()
-	north.expectFailure("the check signing_key failed: key is not current", "status")
+	waitUntil(t, convergenceLimit, func() error { return checkContains(readFile(t, north.process.LogPath), "this copy does not serve") })
+	north.expectFailure("FAILED   key is not current", "status")
+	north.expectFailure("until its key file has the current signing key", "room", "create", "--as", "alice")
 	requireSuccess(t, os.WriteFile(keyPath, []byte(currentKeys), 0o600))
 	north.waitForOutput("signing_key ok", "status")
+	north.runCommand("room", "create", "--as", "alice")
 }
 
 func TestEveryMonitoredMetricExists(t *testing.T) {

@@ -19,7 +19,10 @@ import (
 //     the newer, it signs a proof with the server's key, and the new one gets no link through which it could catch up.
 //  2. Otherwise the peer accepts the new instance, as it must after a crash, holds its messages, and probes the address. If the
 //     replaced instance answers, both are alive. It signs the same proof, unless its log is the older.
-//  3. The peer adds the proof to its hellos, and the instance that it names stops.
+//  3. The peer adds the proof to its hellos, and the instance that it names stops, unless its log has been restored since.
+//
+// Peers can disagree about the address while it changes. If two instances with equal logs have signed against each other, the higher
+// ID stays for as long as its own proof can stop the other. If that one still runs afterwards, the proof was lost.
 //
 // A dead instance signs nothing, so a restarted, restored or wiped server always takes over. No peer can forge a proof.
 //
@@ -35,6 +38,8 @@ const (
 	// proofLifetime lets an instance serve again once the other is gone, although it keeps its ID. While both run, each
 	// new link brings a new proof.
 	proofLifetime = 10 * time.Second
+	// tieDuration covers the lifetime of an instance's proof, and of the last one that the other signed before it got that.
+	tieDuration = 2*proofLifetime + maxHoldDuration
 	// minFailoverSilence is the least silence of a lost leader before a successor connects that does not name it.
 	minFailoverSilence = time.Second
 	// verdictAllowance and two round trips bound step 1, which delays a restart that follows a power loss within suspectSilence.
@@ -61,7 +66,7 @@ type instanceCheck struct {
 	done   <-chan struct{}
 }
 
-// consultation is a wait for the verdict of an open link on change. proof is set before done is closed.
+// consultation is a wait for the verdict of an open link on change. proof and change.ReplacedLogEpoch are set before done is closed.
 type consultation struct {
 	change *pb.LinkInstanceChange
 	proof  []byte
@@ -126,8 +131,8 @@ func (n *Network) consultOpenLink(c *connection) error {
 
 // judgeInstanceChange answers a peer's consultOpenLink.
 func (n *Network) judgeInstanceChange(change *pb.LinkInstanceChange) *pb.LinkInstanceVerdict {
-	verdict, confirm := &pb.LinkInstanceVerdict{ReplacingId: change.ReplacingId}, n.options.ConfirmLeadership
-	if n.options.GetLogEpoch() > change.ReplacingLogEpoch && (confirm == nil || confirm() == nil) {
+	verdict, confirm := &pb.LinkInstanceVerdict{ReplacingId: change.ReplacingId, LogEpoch: n.options.GetLogEpoch()}, n.options.ConfirmLeadership
+	if verdict.LogEpoch > change.ReplacingLogEpoch && (confirm == nil || confirm() == nil) {
 		verdict.DuplicateProof = n.signDuplicateProof(change)
 	}
 	return verdict
@@ -139,7 +144,7 @@ func (n *Network) recordInstanceVerdict(p *peer, verdict *pb.LinkInstanceVerdict
 	p.consultations = slices.DeleteFunc(p.consultations, func(pending *consultation) bool {
 		isAnswered := pending.change.ReplacingId == verdict.ReplacingId
 		if isAnswered {
-			pending.proof = verdict.DuplicateProof
+			pending.proof, pending.change.ReplacedLogEpoch = verdict.DuplicateProof, verdict.LogEpoch
 			close(pending.done)
 		}
 		return isAnswered
@@ -192,6 +197,7 @@ func (n *Network) requestDuplicateProof(ctx context.Context, p *peer, change *pb
 	n.options.Logger.Error("two copies of a peer are running; telling the one that is not at its address to stop", "peer", p.name)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	change.ReplacedLogEpoch = answer.LogEpoch
 	p.duplicate = duplicateProof{change: change, signature: answer.DuplicateProof, directoryVersion: n.options.Directory.Get().GetVersion()}
 	if s := p.getOpenSession(); s != nil && (p.instanceID == change.ReplacingId || p.incarnation == change.ReplacingId) {
 		s.Close(errReplaced) // The instance dials again, and gets the proof.
@@ -225,10 +231,14 @@ func (n *Network) checkDuplicateProof(c *connection) error {
 	if !n.isOwnID(change.GetReplacingId()) || !ed25519.Verify(c.localKey, encodeDuplicateStatement(change), signature) {
 		return nil
 	}
+	logEpoch := n.options.GetLogEpoch()
+	if change.ReplacingLogEpoch != 0 && change.ReplacingLogEpoch < logEpoch {
+		return nil // The proof has judged an earlier log, and the other instance's next link judges this one.
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	// Peers can disagree about the address while it changes. If each instance has signed against the other, the higher ID stays.
-	if n.provenDuplicateID == change.ReplacedId && change.ReplacingId > change.ReplacedId {
+	isTie := change.ReplacedLogEpoch <= logEpoch && n.provenDuplicateID == change.ReplacedId && n.options.Clock.Now().Sub(n.provenDuplicateAt) < tieDuration
+	if isTie && change.ReplacingId > change.ReplacedId {
 		return nil
 	}
 	n.isDuplicate = true

@@ -3,6 +3,8 @@ package federation
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,4 +119,81 @@ func TestCopyWithTheNewerLogGoesOnAtAnyAddress(t *testing.T) {
 			})
 		}
 	}
+}
+
+// startRankedCopy starts a process of original that has no link yet, and whose log epoch the test can raise.
+func (f *testFederation) startRankedCopy(name, hostName string, instanceID, logEpoch uint64) (*testServer, *atomic.Uint64) {
+	epoch := &atomic.Uint64{}
+	epoch.Store(logEpoch)
+	started := f.startInstance(name, hostName, f.directory, instanceID, func(options *Options) { options.GetLogEpoch = epoch.Load })
+	started.isCopy, f.servers = true, append(f.servers, started)
+	return started, epoch
+}
+
+// The site signs against the standby while that has an empty log. The proof is lost, or reaches the standby after its restore.
+func TestEarlierProofDoesNotKeepTwoCopiesRunning(t *testing.T) {
+	for variant := range 32 {
+		index, siteID, siteEpoch, isProofKept, isRestored := variant&1, uint64(1+variant&2), uint64(1+variant>>2&1), variant&8 != 0, variant&16 != 0
+		name := fmt.Sprintf("server %d, site ID %d, site epoch %d, proof kept %t, restored %t", index, siteID, siteEpoch, isProofKept, isRestored)
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, 2, func(t *testing.T, f *testFederation) {
+				const standbyID = 2
+				original, peer := f.servers[index], f.servers[1-index]
+				original.stop()
+				f.servers = []*testServer{peer}
+				// The standby answers at the address, so it also signs against a site with an equal epoch.
+				site, _ := f.startRankedCopy(original.name, "site", siteID, siteEpoch)
+				standby, standbyEpoch := f.startRankedCopy(original.name, original.name, standbyID, 1)
+				if _, err := site.loadIdentity(); err != nil {
+					t.Fatal(err)
+				}
+				change := &pb.LinkInstanceChange{ReplacedId: siteID, ReplacingId: standbyID, ReplacingLogEpoch: 1, ReplacedLogEpoch: siteEpoch}
+				if proof := site.signDuplicateProof(change); isProofKept {
+					peer.Network.mutex.Lock()
+					peer.ensurePeer(original.name).duplicate = duplicateProof{change, proof, f.directory.GetVersion()}
+					peer.Network.mutex.Unlock()
+				}
+				if isRestored {
+					standbyEpoch.Store(3)
+				}
+				standby.Require(peer.name)
+				time.Sleep(3 * time.Second)
+				site.Require(peer.name)
+				if time.Sleep(3 * time.Second); isRestored && !site.hasStoppedAsDuplicate.Load() {
+					t.Error("the site still runs 3 s after its return beside a newer log")
+				}
+				time.Sleep(time.Minute)
+				hasSiteStopped, hasStandbyStopped := site.hasStoppedAsDuplicate.Load(), standby.hasStoppedAsDuplicate.Load()
+				if hasSiteStopped == hasStandbyStopped || isRestored && hasStandbyStopped {
+					t.Errorf("the site has stopped: %t, the standby: %t; expected exactly one, and not a restored standby", hasSiteStopped, hasStandbyStopped)
+				}
+			})
+		})
+	}
+}
+
+func TestPeersThatDisagreeOnTheAddressStopExactlyOneCopy(t *testing.T) {
+	runFederation(t, 3, func(t *testing.T, f *testFederation) {
+		original, peers := f.servers[0], slices.Clone(f.servers[1:])
+		original.stop()
+		f.servers = slices.Clone(peers)
+		lower, _ := f.startRankedCopy(original.name, original.name, 1, 1)
+		higher, _ := f.startRankedCopy(original.name, "elsewhere", 2, 1)
+		// Each peer holds the proof that one copy has signed against the other.
+		for index, signer := range []*testServer{lower, higher} {
+			if _, err := signer.loadIdentity(); err != nil {
+				t.Fatal(err)
+			}
+			change := &pb.LinkInstanceChange{ReplacedId: uint64(1 + index), ReplacingId: uint64(2 - index), ReplacedLogEpoch: 1, ReplacingLogEpoch: 1}
+			peers[index].Network.mutex.Lock()
+			peers[index].ensurePeer(original.name).duplicate = duplicateProof{change, signer.signDuplicateProof(change), f.directory.GetVersion()}
+			peers[index].Network.mutex.Unlock()
+		}
+		higher.Require(peers[0].name)
+		lower.Require(peers[1].name)
+		time.Sleep(proofLifetime)
+		if !lower.hasStoppedAsDuplicate.Load() || higher.hasStoppedAsDuplicate.Load() {
+			t.Errorf("the lower ID has stopped: %t, the higher: %t; expected only the lower", lower.hasStoppedAsDuplicate.Load(), higher.hasStoppedAsDuplicate.Load())
+		}
+	})
 }

@@ -1,9 +1,8 @@
 package server
 
 import (
-	"errors"
-
 	dto "github.com/prometheus/client_model/go"
+	"github.com/rollcall/rollcall/internal/apierror"
 
 	"github.com/rollcall/rollcall/internal/platform/scrape"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -12,7 +11,7 @@ import (
 // collectStatus exports the status of the server and of its nodes as gauges.
 func (s *server) collectStatus(sink scrape.Sink) {
 	s.mu.Lock()
-	hasFailed := s.failure != nil && !errors.Is(s.failure, errNoLeader) && !s.health.isDuplicate.Load()
+	hasFailed := s.failure != nil && apierror.Encode(s.failure).Code == pb.ErrorCode_ERROR_CODE_STORAGE_FAILED
 	s.mu.Unlock()
 	status := s.getStatus()
 	sink.EmitFlag("rollcall_ready", status.IsReady, "1 while the server shows rosters and accepts joins.")

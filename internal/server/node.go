@@ -190,6 +190,10 @@ func (s *server) serveTerms(ctx context.Context, local *node.Node, opened *store
 			leader.Leadership.IsIntact = true
 			err = s.executeRun(leader.Context, &run{store: leader.Leadership.Store, leadership: leader.Leadership}, s.Clock.Now())
 		}
+		if errors.Is(err, errKeyMissing) {
+			leader.Leadership.SetUnreadyReason(err.Error())
+			keyGuard{s}.awaitCurrentKey(leader.Context, err) // A node with the key takes over, if there is one.
+		}
 		s.setRun(nil, errNoLeader)
 		if failure := leader.Leadership.Store.Close(); failure != nil {
 			return failure

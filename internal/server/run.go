@@ -214,6 +214,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 	})
 	group.Go(func() error { r.savePeerBoots(ctx, s); return nil })
 	group.Go(func() error { return s.runRetention(ctx, r) })
+	group.Go(func() error { return keyGuard{s}.requireCurrentKey(ctx) })
 	if r.leadership == nil {
 		// A detached node may still have some.
 		group.Go(func() error { s.returnOrphans(ctx, r.store); return nil })

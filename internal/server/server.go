@@ -300,6 +300,9 @@ func (s *server) supervise(ctx context.Context) error {
 		if isDuplicate {
 			return nil
 		}
+		if (keyGuard{s}).awaitCurrentKey(ctx, err) {
+			continue
+		}
 		if startErr, ok := errors.AsType[startError](err); ok && (isFirst && !isDiskFull(err) || startErr.isPermanent) {
 			return err
 		}

@@ -99,6 +99,23 @@ func TestNodeThatMissedAKeyRotationNeverServesAsLeader(t *testing.T) {
 	})
 }
 
+// Another site has the new key, so these nodes are the old copy of the server.
+func TestNodesThatAllLackTheCurrentKeyServeNothing(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.publishKey(config.GenerateSecrets().SigningKeys[0].Public().(ed25519.PublicKey))
+		time.Sleep(time.Second)
+		f.requireThroughout(30*time.Second, func() error {
+			for index := range f.nodes {
+				services := f.newNodeServices(index, f.issueToken(serverA, "alice"))
+				if _, err := services.Rooms.CreateRoom(f.Context(), &pb.CreateRoomRequest{}); err == nil {
+					return fmt.Errorf("node %d has created a room", index)
+				}
+			}
+			return nil
+		})
+	})
+}
+
 // installNewKey adds a signing key to the nodes 0 and 2.
 func (f *nodeFixture) installNewKey() ed25519.PublicKey {
 	key := config.GenerateSecrets().SigningKeys[0]

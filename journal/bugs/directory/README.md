@@ -13,3 +13,5 @@
 - [A stolen key signs room events after its rotation](retired-key-signs-events.md)
 - [A room whose last members were on a revoked server could not be entered](room-of-a-revoked-server.md)
 - [A thief's directory could block the new authority's edits](thief-blocks-directory-edits.md)
+- [After a short hang, the old site and its standby both served](lost-proof-keeps-two-copies.md)
+- [An old site kept serving after its standby had rotated the key](old-site-serves-after-a-rotation.md)

@@ -44,3 +44,4 @@
 | [panics](panics.md) | A panic restarts the core, and its suspects are refused |
 | [unsaved-restrictions](unsaved-restrictions.md) | A restriction succeeds only once it is saved |
 | [peer-backlog](peer-backlog.md) | Restrictions and renewals pass a slow server's backlog |
+| [ranking-two-copies](ranking-two-copies.md) | A duplicate proof is judged by the logs as they are now |

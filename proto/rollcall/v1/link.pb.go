@@ -503,8 +503,10 @@ type LinkInstanceChange struct {
 	ReplacingId uint64                 `protobuf:"fixed64,2,opt,name=replacing_id,json=replacingId,proto3" json:"replacing_id,omitempty"`
 	// The LinkHello.log_epoch of `replacing_id`.
 	ReplacingLogEpoch uint64 `protobuf:"varint,3,opt,name=replacing_log_epoch,json=replacingLogEpoch,proto3" json:"replacing_log_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With a proof, the log epoch of `replaced_id` when it signed. Zero if it or the writer runs release 0.4.
+	ReplacedLogEpoch uint64 `protobuf:"varint,130,opt,name=replaced_log_epoch,json=replacedLogEpoch,proto3" json:"replaced_log_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LinkInstanceChange) Reset() {
@@ -554,6 +556,13 @@ func (x *LinkInstanceChange) GetReplacingId() uint64 {
 func (x *LinkInstanceChange) GetReplacingLogEpoch() uint64 {
 	if x != nil {
 		return x.ReplacingLogEpoch
+	}
+	return 0
+}
+
+func (x *LinkInstanceChange) GetReplacedLogEpoch() uint64 {
+	if x != nil {
+		return x.ReplacedLogEpoch
 	}
 	return 0
 }
@@ -797,8 +806,10 @@ type LinkInstanceVerdict struct {
 	ReplacingId uint64                 `protobuf:"fixed64,1,opt,name=replacing_id,json=replacingId,proto3" json:"replacing_id,omitempty"`
 	// As in LinkHello. It is empty unless the writer has the greater log_epoch.
 	DuplicateProof []byte `protobuf:"bytes,2,opt,name=duplicate_proof,json=duplicateProof,proto3" json:"duplicate_proof,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in LinkHello.
+	LogEpoch      uint64 `protobuf:"varint,130,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkInstanceVerdict) Reset() {
@@ -843,6 +854,13 @@ func (x *LinkInstanceVerdict) GetDuplicateProof() []byte {
 		return x.DuplicateProof
 	}
 	return nil
+}
+
+func (x *LinkInstanceVerdict) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
 }
 
 // LinkRelayOffer states that the writer has a working direct link with a server.
@@ -946,12 +964,13 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x12R\buptimeUs\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"\x88\x01\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"\xb7\x01\n" +
 	"\x12LinkInstanceChange\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
 	"\freplacing_id\x18\x02 \x01(\x06R\vreplacingId\x12.\n" +
-	"\x13replacing_log_epoch\x18\x03 \x01(\x04R\x11replacingLogEpoch\"\x8e\x01\n" +
+	"\x13replacing_log_epoch\x18\x03 \x01(\x04R\x11replacingLogEpoch\x12-\n" +
+	"\x12replaced_log_epoch\x18\x82\x01 \x01(\x04R\x10replacedLogEpoch\"\x8e\x01\n" +
 	"\vLinkVerdict\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12!\n" +
 	"\fis_duplicate\x18\x02 \x01(\bR\visDuplicate\x12\x1f\n" +
@@ -970,10 +989,11 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\x0erelay_refusals\x18\x06 \x03(\tR\rrelayRefusals\x12W\n" +
 	"\x17pending_instance_change\x18\n" +
 	" \x01(\v2\x1f.rollcall.v1.LinkInstanceChangeR\x15pendingInstanceChange\x12K\n" +
-	"\x10instance_verdict\x18\v \x01(\v2 .rollcall.v1.LinkInstanceVerdictR\x0finstanceVerdict\"a\n" +
+	"\x10instance_verdict\x18\v \x01(\v2 .rollcall.v1.LinkInstanceVerdictR\x0finstanceVerdict\"\x7f\n" +
 	"\x13LinkInstanceVerdict\x12!\n" +
 	"\freplacing_id\x18\x01 \x01(\x06R\vreplacingId\x12'\n" +
-	"\x0fduplicate_proof\x18\x02 \x01(\fR\x0eduplicateProof\"U\n" +
+	"\x0fduplicate_proof\x18\x02 \x01(\fR\x0eduplicateProof\x12\x1c\n" +
+	"\tlog_epoch\x18\x82\x01 \x01(\x04R\blogEpoch\"U\n" +
 	"\x0eLinkRelayOffer\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\"\n" +
