@@ -106,7 +106,7 @@ func retryRequest[Request, Response any](ctx context.Context, send func(context.
 			return response, nil
 		}
 		delay, isRetryable := rand.N(maxDelay), connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded //nolint:gosec // It only spreads the retries.
-		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, ErrSignedOut) {
 			return nil, err
 		}
 		if refusal := findRefusal(err); refusal != nil {

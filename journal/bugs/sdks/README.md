@@ -51,3 +51,4 @@
 - [A click on a download link ended LiveKit's media](livekit-download-ends-the-media.md)
 - [A banned member could stay connected to LiveKit](livekit-participant-escapes-eviction.md)
 - [One failed request kept a browser from redeeming any guest link](failed-request-blocks-redemptions.md)
+- [Retried requests misjudged a failure of the token function](token-failures-in-retried-requests.md)
