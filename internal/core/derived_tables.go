@@ -13,7 +13,7 @@ import (
 func loadDerivedTables(e *Engine) error {
 	table, err := notices.New(notices.Options{
 		State: e.loop, ServerName: e.options.ServerName, Directory: e.options.Directory, Replication: e.replication,
-		IsInCall: e.rooms.Listings.IsInCall, NotifyUser: e.rooms.Listings.NotifyUser,
+		IsInCall: e.rooms.Listings.IsInCall, NotifyUser: e.rooms.Listings.NotifyUser, FindErasure: e.erasures.FindByUser, RepeatErasure: e.erasures.RepeatByUser,
 	})
 	if err != nil {
 		return fmt.Errorf("load invitations and rings: %w", err)

@@ -133,6 +133,11 @@ func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
 		err = errors.Join(err, readError)
 		return stored.GetDecidedAtMs() != decision.DecidedAtMs
 	})
+	record.ClosedNotices = slices.DeleteFunc(record.ClosedNotices, func(closed *pb.ClosedNotice) bool {
+		isStored, readError := store.HasClosedNotice(f.store, closed)
+		err = errors.Join(err, readError)
+		return !isStored
+	})
 	record.Expiries = slices.DeleteFunc(record.Expiries, func(expiry *pb.Expiry) bool {
 		stored, readError := f.store.FindExpiry(expiry.DeviceKey)
 		err = errors.Join(err, readError)

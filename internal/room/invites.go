@@ -1,18 +1,46 @@
 package room
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// FindEndedInvite returns the invite that the present member event of userID has replaced, if that event is no invite itself.
-func FindEndedInvite(g *Graph, userID string) (invite MemberEvent, isFound bool) {
-	index := g.findCurrent(userID)
-	if index == noNode || g.nodes.At(index).getMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
-		return MemberEvent{}, false
+// maxInviteSearchLength bounds the member events of one user that FindEndedInvites reads.
+const maxInviteSearchLength = 32
+
+// FindEndedInvites returns the latest invite of userID that this user has accepted or declined, and the latest by another server that is
+// neither answered nor current: it was withdrawn, replaced or revoked. Each is zero if there is none.
+func FindEndedInvites(g *Graph, userID string) (answered, withdrawn MemberEvent) {
+	userKey := g.findKey(userID)
+	key := *g.keys.At(userKey)
+	var answeredIndexes []nodeIndex
+	for index, count := key.latest, 0; index != noNode && count < maxInviteSearchLength; index, count = g.nodes.At(index).previousOfKey, count+1 {
+		switch member := *g.nodes.At(index); {
+		case member.sender == userKey:
+			answeredIndexes = append(answeredIndexes, member.auth[authTarget])
+		case member.getMembership() != membershipInvite || index == key.current:
+		case slices.Contains(answeredIndexes, index):
+			answered = cmp.Or(answered, g.describeMemberEvent(index))
+		case !isLocalInvite(g, index):
+			withdrawn = cmp.Or(withdrawn, g.describeMemberEvent(index))
+		}
 	}
-	invite = g.describeMemberEvent(g.nodes.At(index).auth[authTarget])
-	return invite, invite.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE
+	return answered, withdrawn
+}
+
+// FindRevokedInvitee returns the target of the event id if that is an accepted invite outside the resolved state, and otherwise "".
+func FindRevokedInvitee(g *Graph, id event.ID) string {
+	index, isFound := g.findNode(id)
+	if !isFound {
+		return ""
+	}
+	if invite := *g.nodes.At(index); invite.getMembership() == membershipInvite && g.keys.At(invite.key).current != index {
+		return g.copyKeyName(invite.key)
+	}
+	return ""
 }
 
 // isLocalInvite reports whether the event at index, which may be noNode, is an invite by a user of the local server.

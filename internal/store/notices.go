@@ -14,10 +14,12 @@ import (
 
 // A notice's row key is its NoticeKey: the announcer, a zero byte, the user's server, a zero byte and a NoticeSuffix.
 const (
-	noticePrefix      = "}notice/"
-	noticeRingPrefix  = "}ring/"   // the key of a ring: nothing
-	noticeCountPrefix = "}count/"  // the subject of a limit: the number of its notices
-	noticeUnsentKey   = "}unsent/" // a server that has not acknowledged every notice: nothing
+	noticePrefix       = "}notice/"
+	noticeRingPrefix   = "}ring/"   // the key of a ring: nothing
+	noticeCountPrefix  = "}count/"  // the subject of a limit: the number of its notices
+	noticeUnsentKey    = "}unsent/" // a server that has not acknowledged every notice: nothing
+	closedInvitePrefix = "}closed/" // the ID in a pb.ClosedNotice: one byte
+	closedRingPrefix   = "}closed-ring/"
 )
 
 // NoticeSuffix orders the notices from one server for another. pb.Notice gives its layout.
@@ -186,4 +188,41 @@ func (w *NoticeWriter) SetUnsent(serverName string, isUnsent bool) {
 // ListUnsent returns the servers that SetUnsent has marked.
 func (w *NoticeWriter) ListUnsent() ([]string, error) {
 	return w.Store.listKeySuffixes(noticeUnsentKey)
+}
+
+func encodeClosedKey(closed *pb.ClosedNotice) []byte {
+	if closed.IsRing {
+		return append([]byte(closedRingPrefix), closed.Id...)
+	}
+	return append([]byte(closedInvitePrefix), closed.Id...)
+}
+
+// NewClosedNotice returns the tombstone that notice has once it is closed.
+func NewClosedNotice(notice *pb.Notice) *pb.ClosedNotice {
+	return &pb.ClosedNotice{Id: notice.Id, IsRing: notice.IsRing}
+}
+
+// HasClosedNotice reports whether s has the tombstone.
+func HasClosedNotice(s *Store, closed *pb.ClosedNotice) (bool, error) {
+	return (&NoticeWriter{Store: s}).IsClosed(closed)
+}
+
+// IsClosed is HasClosedNotice with the writes of w.
+func (w *NoticeWriter) IsClosed(closed *pb.ClosedNotice) (bool, error) {
+	value, err := w.getRow(encodeClosedKey(closed))
+	return value != nil, err
+}
+
+// SetClosed stores or deletes the tombstone.
+func (w *NoticeWriter) SetClosed(closed *pb.ClosedNotice, isClosed bool) {
+	var value []byte
+	if isClosed {
+		value = []byte{1}
+	}
+	w.setRow(encodeClosedKey(closed), value)
+}
+
+// ListClosedRings returns the IDs in the tombstones of rings.
+func (w *NoticeWriter) ListClosedRings() ([]string, error) {
+	return w.Store.listKeySuffixes(closedRingPrefix)
 }

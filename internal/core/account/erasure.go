@@ -56,15 +56,15 @@ type Erasures struct {
 	countsByOrigin, deferredCounts map[string]int
 	// refusedOrigins have exceeded MaxErasureCountPerOrigin in this run.
 	refusedOrigins map[string]bool
-	// deferred has, for each user, the greatest BeforeMs of the requests that arrived before MarkReplayed.
-	deferred    map[erasureKey]int64
+	// deferred has, for each user, the request with the greatest BeforeMs that arrived before MarkReplayed.
+	deferred    map[erasureKey]*pb.Erasure
 	hasReplayed bool
 	// askedDirectory is the directory of the last AskNewServers.
 	askedDirectory *directory.Directory
 	// oldestArrivalMs is the result of TakeOldestArrivalMs.
 	oldestArrivalMs *int64
-	// EraseNotices is nil, or deletes the invitations and rings for a user of origin.
-	EraseNotices func(origin string, user retention.UserHash)
+	// EraseNotices is nil, or deletes the invitations and rings of a new erasure.
+	EraseNotices func(*pb.Erasure)
 	// Started is raised by each new erasure. Any goroutine may read it.
 	Started chan struct{}
 }
@@ -72,12 +72,23 @@ type Erasures struct {
 // NewErasures returns a table with the stored erasures.
 func NewErasures(options ErasureOptions, stored []*pb.Erasure) *Erasures {
 	t := &Erasures{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64)}
-	t.countsByOrigin, t.deferredCounts, t.refusedOrigins, t.deferred = make(map[string]int), make(map[string]int), make(map[string]bool), make(map[erasureKey]int64)
+	t.countsByOrigin, t.deferredCounts, t.refusedOrigins, t.deferred = make(map[string]int), make(map[string]int), make(map[string]bool), make(map[erasureKey]*pb.Erasure)
 	t.repeating, t.Started = make(map[erasureKey]struct{}), make(chan struct{}, 1)
 	for _, erasure := range stored {
 		t.addErasure(erasure)
 	}
 	return t
+}
+
+// FindByUser returns the erasure of a user of any server, or nil.
+func (t *Erasures) FindByUser(userID string) *pb.Erasure {
+	return t.byKey[erasureKey{event.GetServerName(userID), retention.HashUserID(userID)}]
+}
+
+// RepeatByUser makes the result of FindByUser, which must not be nil, pending again.
+func (t *Erasures) RepeatByUser(userID string) {
+	t.repeatErasure(t.FindByUser(userID))
+	clock.RaiseSignal(t.Started)
 }
 
 // FindOwn returns the erasure of the local user userID, or nil.
@@ -93,7 +104,7 @@ func (t *Erasures) FindOwnByHash(user retention.UserHash) *pb.Erasure {
 // EraseUser starts the erasure of the events of the local user userID up to untilMs.
 func (t *Erasures) EraseUser(userID string, untilMs int64) {
 	userHash := retention.HashUserID(userID)
-	t.commitErasure(&pb.Erasure{Origin: t.options.ServerName, UserHash: userHash[:], BeforeMs: max(untilMs, t.FindOwn(userID).GetBeforeMs()) + 1})
+	t.commitErasure(&pb.Erasure{Origin: t.options.ServerName, UserHash: userHash[:], BeforeMs: max(untilMs, t.FindOwn(userID).GetBeforeMs()) + 1, HasClosedNotices: true})
 }
 
 // ExemptEvent keeps an earlier erasure from covering body, a new event of a local user.
@@ -213,7 +224,7 @@ func (t *Erasures) ApplyErasure(requested *pb.Erasure) bool {
 	t.askServers(erasure)
 	t.options.Pipeline.GetWrites().PutErasure(erasure)
 	if t.EraseNotices != nil {
-		t.EraseNotices(erasure.Origin, retention.UserHash(erasure.UserHash))
+		t.EraseNotices(erasure)
 	}
 	clock.RaiseSignal(t.Started)
 	return true
@@ -246,7 +257,7 @@ func (t *Erasures) TakeOldestArrivalMs() (oldestMs *int64) {
 }
 
 func (t *Erasures) sendRequest(p *replication.Peer, erasure *pb.Erasure) {
-	request := &pb.Erasure{UserHash: erasure.UserHash, BeforeMs: erasure.BeforeMs}
+	request := &pb.Erasure{UserHash: erasure.UserHash, BeforeMs: erasure.BeforeMs, HasClosedNotices: erasure.HasClosedNotices}
 	t.options.Replication.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ErasureRequest{ErasureRequest: request}})
 }
 
@@ -269,9 +280,9 @@ func (t *Erasures) confirmErasure(erasure *pb.Erasure) {
 
 // HandleRequest applies the request to the call events about a user of p, and to no others.
 func (t *Erasures) HandleRequest(p *replication.Peer, request *pb.Erasure) {
-	erasure := &pb.Erasure{Origin: p.Name, UserHash: request.UserHash, BeforeMs: request.BeforeMs}
+	erasure := &pb.Erasure{Origin: p.Name, UserHash: request.UserHash, BeforeMs: request.BeforeMs, HasClosedNotices: request.HasClosedNotices}
 	key := getErasureKey(erasure)
-	isNewUser := t.byKey[key] == nil && t.deferred[key] == 0
+	isNewUser := t.byKey[key] == nil && t.deferred[key] == nil
 	switch {
 	case isNewUser && t.countsByOrigin[p.Name]+t.deferredCounts[p.Name] >= MaxErasureCountPerOrigin:
 		if !t.refusedOrigins[p.Name] {
@@ -283,7 +294,10 @@ func (t *Erasures) HandleRequest(p *replication.Peer, request *pb.Erasure) {
 	default:
 		// Applying the request appends to the mirrored log, which must wait until the log has been recovered from
 		// the mirrors.
-		if t.deferred[key] = max(t.deferred[key], request.BeforeMs); isNewUser {
+		if request.BeforeMs > t.deferred[key].GetBeforeMs() {
+			t.deferred[key] = erasure
+		}
+		if isNewUser {
 			t.deferredCounts[p.Name]++
 		}
 	}
@@ -296,8 +310,8 @@ func (t *Erasures) HandleRequest(p *replication.Peer, request *pb.Erasure) {
 func (t *Erasures) MarkReplayed() {
 	deferred := t.deferred
 	t.hasReplayed, t.deferred, t.deferredCounts = true, nil, nil
-	for key, beforeMs := range deferred {
-		t.HandleRequest(t.options.Replication.EnsurePeer(key.origin), &pb.Erasure{UserHash: key.user[:], BeforeMs: beforeMs})
+	for key, request := range deferred {
+		t.HandleRequest(t.options.Replication.EnsurePeer(key.origin), request)
 	}
 }
 

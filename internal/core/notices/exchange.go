@@ -39,6 +39,8 @@ type linkState struct {
 	// sweepKey is the first key that the sweep has yet to send, or nil after its end.
 	sweepKey []byte
 	changes  map[store.NoticeSuffix]struct{}
+	// sentNotices has those of the unacknowledged page, by ID.
+	sentNotices map[string]*pb.Notice
 	// coveredWaiterCount is the waiters that the next acknowledgement closes.
 	coveredWaiterCount int
 }
@@ -90,6 +92,8 @@ func (t *Table) HandleLinkUp(serverName string) { t.ensurePeer(serverName).linkS
 
 // Flush is part of each finalisation of a server that is serving. Before that, its notices and its elapsed clock may be incomplete.
 func (t *Table) Flush() {
+	t.isServing = true
+	t.logTombstones()
 	t.expireRings()
 	for p := range t.busyPeers {
 		if p.advance(); !p.isRetained {
@@ -128,6 +132,7 @@ func (p *peer) advance() {
 
 func (p *peer) buildPage() *pb.NoticePage {
 	options, page := &p.table.options, &pb.NoticePage{}
+	p.sentNotices = map[string]*pb.Notice{}
 	addRange := func(keys *pb.NoticeRange) (nextKey []byte) {
 		stored, err := store.ListNotices(options.GetStore(), options.ServerName, p.Name, keys, partLength+1)
 		options.CheckStore(err)
@@ -140,7 +145,7 @@ func (p *peer) buildPage() *pb.NoticePage {
 			if notice.IsRing {
 				notice.RemainingMs, notice.EndElapsedUs = GetRemainingMs(notice.Notice, options.GetElapsedTime()), 0
 			}
-			page.Notices = append(page.Notices, notice.Notice)
+			page.Notices, p.sentNotices[string(notice.Id)] = append(page.Notices, notice.Notice), notice.Notice
 		}
 		return nextKey
 	}
@@ -170,19 +175,20 @@ func (t *Table) HandleMessage(serverName string, message *pb.NoticeMessage, writ
 		}
 	case *pb.NoticeMessage_Acknowledgement:
 		p.isAwaitingAcknowledgement = false
+		p.closeAcknowledged(message.ClosedIds)
 		p.closeWaiters(p.coveredWaiterCount)
 	case *pb.NoticeMessage_Page:
 		if p.hasSubscribed {
-			t.applyPage(serverName, body.Page, t.options.Now.Sub(writtenAt))
-			p.send(&pb.NoticeMessage{Body: &pb.NoticeMessage_Acknowledgement{Acknowledgement: true}})
+			closedIDs := t.applyPage(serverName, body.Page, t.options.Now.Sub(writtenAt))
+			p.send(&pb.NoticeMessage{Body: &pb.NoticeMessage_Acknowledgement{Acknowledgement: true}, ClosedIds: closedIDs})
 		}
 	}
 }
 
-func (t *Table) applyPage(announcer string, page *pb.NoticePage, age time.Duration) {
+func (t *Table) applyPage(announcer string, page *pb.NoticePage, age time.Duration) (closedIDs [][]byte) {
 	isListed := make(map[store.NoticeKey]bool, len(page.Notices))
 	for _, notice := range page.Notices {
-		isListed[store.NewNoticeKey(announcer, notice)] = !notice.IsWithdrawal
+		isListed[store.NewNoticeKey(announcer, notice)] = true
 	}
 	for _, keys := range page.Ranges {
 		stored, err := store.ListNotices(t.options.GetStore(), announcer, t.options.ServerName, keys, math.MaxInt)
@@ -194,25 +200,30 @@ func (t *Table) applyPage(announcer string, page *pb.NoticePage, age time.Durati
 		}
 	}
 	for _, notice := range page.Notices {
-		t.applyNotice(store.NewNoticeKey(announcer, notice), notice, age)
+		if t.applyNotice(store.NewNoticeKey(announcer, notice), notice, age); t.isClosed(notice) {
+			closedIDs = append(closedIDs, notice.Id)
+		}
 	}
+	return closedIDs
 }
 
 func (t *Table) applyNotice(key store.NoticeKey, notice *pb.Notice, age time.Duration) {
-	if notice.IsWithdrawal {
-		t.closeInvite(notice)
-		return
+	next := t.findNotice(key)
+	if !bytes.Equal(next.GetId(), notice.Id) {
+		next = &pb.Notice{
+			UserId: notice.UserId, RoomId: notice.RoomId, RoomName: notice.RoomName, SenderId: notice.SenderId, Id: notice.Id, IsRing: notice.IsRing,
+			IsWithdrawal: notice.IsWithdrawal, IsClosed: notice.IsWithdrawal,
+		}
+		if notice.IsRing {
+			remaining := min(time.Duration(notice.RemainingMs)*time.Millisecond, limits.MaxRingDuration) - age
+			next.InviteId, next.SenderName, next.EndElapsedUs = notice.InviteId, event.SanitizeName(notice.SenderName), int64(t.options.GetElapsedTime().Add(remaining))
+		}
 	}
-	if bytes.Equal(t.findNotice(key).GetId(), notice.Id) {
-		return
+	// Release 0.4 has closed a notice only in its row.
+	if next.IsClosed && !next.IsWithdrawal || next.IsRing && t.options.IsInCall(next.UserId, next.RoomId) {
+		t.closeNotice(key, next)
 	}
-	stored := &pb.Notice{UserId: notice.UserId, RoomId: notice.RoomId, RoomName: notice.RoomName, SenderId: notice.SenderId, Id: notice.Id, IsRing: notice.IsRing}
-	if notice.IsRing {
-		remaining := min(time.Duration(notice.RemainingMs)*time.Millisecond, limits.MaxRingDuration) - age
-		stored.SenderName, stored.EndElapsedUs = event.SanitizeName(notice.SenderName), int64(t.options.GetElapsedTime().Add(remaining))
-		stored.IsClosed = t.options.IsInCall(notice.UserId, notice.RoomId)
-	}
-	t.setNotice(key, stored)
+	t.setNotice(key, next)
 }
 
 // ValidateMessage checks a message from the server announcer to the server userServer.
@@ -220,6 +231,9 @@ func ValidateMessage(message *pb.NoticeMessage, announcer, userServer string) er
 	page := message.GetPage()
 	if len(page.GetRanges()) > partLength+1 || len(page.GetNotices()) > 2*partLength {
 		return fmt.Errorf("a page of notices has %d ranges and %d notices, limits are %d and %d", len(page.Ranges), len(page.Notices), partLength+1, 2*partLength)
+	}
+	if len(message.ClosedIds) > 2*partLength {
+		return fmt.Errorf("an acknowledgement of notices has %d closed_ids, limit is %d", len(message.ClosedIds), 2*partLength)
 	}
 	for index, keys := range page.GetRanges() {
 		isSingleKey := len(keys.FirstKey) == len(store.NoticeSuffix{}) && bytes.Equal(keys.EndKey, slices.Concat(keys.FirstKey, []byte{0}))
@@ -235,8 +249,8 @@ func ValidateMessage(message *pb.NoticeMessage, announcer, userServer string) er
 			return fmt.Errorf("notice: %w", err)
 		case event.GetServerName(notice.UserId) != userServer, (event.GetServerName(notice.SenderId) == announcer) == notice.IsWithdrawal:
 			return fmt.Errorf("server %s may not announce a notice from %s for %s to server %s", announcer, notice.SenderId, notice.UserId, userServer)
-		case len(notice.Id) != len(event.ID{}), len(notice.RoomName) > limits.MaxRoomNameSize, notice.IsRing && notice.IsWithdrawal:
-			return errors.New("a notice has an id or a room_name of an invalid size, or withdraws a ring")
+		case len(notice.Id) != len(event.ID{}), len(notice.InviteId) > len(event.ID{}), len(notice.RoomName) > limits.MaxRoomNameSize, notice.IsRing && notice.IsWithdrawal:
+			return errors.New("a notice has an id, an invite_id or a room_name of an invalid size, or withdraws a ring")
 		}
 	}
 	return nil

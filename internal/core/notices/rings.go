@@ -1,12 +1,14 @@
 package notices
 
 import (
+	"bytes"
 	"crypto/rand"
 	"maps"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
@@ -18,6 +20,8 @@ const (
 	ringInterval, ringBurstCount = 12 * time.Second, 5
 	// expiryInterval is that of the deletion of ended rings. Readers compare the end themselves.
 	expiryInterval = time.Second
+	// inviteIDProtocolVersion is the first protocol version whose rings have pb.Notice.InviteId.
+	inviteIDProtocolVersion = 2
 )
 
 type ringTarget struct{ userID, roomID string }
@@ -28,12 +32,21 @@ type ringPair struct{ callerID, userID string }
 type rings struct {
 	endsByTarget map[ringTarget]map[store.NoticeKey]elapsed.Time
 	allowances   map[ringPair]clock.Allowance
+	// closedRingEnds has, by ID, when each tombstone of a ring is deleted. It is zero until the next expireRings.
+	closedRingEnds map[string]clock.Time
 	// nextExpiryAt is zero until the run's first expireRings.
 	nextExpiryAt clock.Time
 }
 
 func (t *Table) loadRings() error {
-	t.rings = rings{endsByTarget: map[ringTarget]map[store.NoticeKey]elapsed.Time{}, allowances: map[ringPair]clock.Allowance{}}
+	t.rings = rings{endsByTarget: map[ringTarget]map[store.NoticeKey]elapsed.Time{}, allowances: map[ringPair]clock.Allowance{}, closedRingEnds: map[string]clock.Time{}}
+	closedIDs, err := t.rows.ListClosedRings()
+	if err != nil {
+		return err
+	}
+	for _, id := range closedIDs {
+		t.retainClosedRing(id)
+	}
 	stored, err := t.rows.ListRings()
 	for _, ring := range stored {
 		t.indexRing(ring.Key, nil, ring.Notice)
@@ -86,9 +99,39 @@ func (t *Table) Ring(ring *pb.Notice, duration time.Duration) (settled <-chan st
 
 // StopRings closes the rings of a user in a room.
 func (t *Table) StopRings(userID, roomID string) {
-	for key := range t.endsByTarget[ringTarget{userID, roomID}] {
-		if ring := t.findNotice(key); ring != nil {
+	t.closeRings(ringTarget{userID, roomID}, func(store.NoticeKey, *pb.Notice) bool { return true })
+}
+
+// stopInviteeRings follows a state in which the user of target has no open invite. That state may be old, so another server's ring
+// ends only by the ID of the answered invite. A ring of release 0.4 has none, and ends if isAnswerCurrent.
+func (t *Table) stopInviteeRings(target ringTarget, answeredID event.ID, isAnswerCurrent bool) {
+	t.closeRings(target, func(key store.NoticeKey, ring *pb.Notice) bool {
+		if key.Announcer == t.options.ServerName {
+			return ring.InviteId != nil
+		}
+		version := t.options.Replication.EnsurePeer(key.Announcer).ProtocolVersion
+		return bytes.Equal(ring.InviteId, answeredID[:]) || isAnswerCurrent && version != nil && *version < inviteIDProtocolVersion
+	})
+}
+
+func (t *Table) closeRings(target ringTarget, isSelected func(store.NoticeKey, *pb.Notice) bool) {
+	for key := range t.endsByTarget[target] {
+		if ring := t.findNotice(key); ring != nil && isSelected(key, ring) {
 			t.closeNotice(key, ring)
+		}
+	}
+}
+
+func (r *rings) retainClosedRing(id string) { r.closedRingEnds[id] = 0 }
+
+// expireClosedRings keeps a tombstone for twice the longest ring, which covers an announcer's clock that its restart has stopped.
+func (t *Table) expireClosedRings() {
+	for id, end := range t.closedRingEnds {
+		if end == 0 {
+			t.closedRingEnds[id] = t.options.Now.Add(2 * limits.MaxRingDuration)
+		} else if end <= t.options.Now {
+			delete(t.closedRingEnds, id)
+			t.rows.SetClosed(&pb.ClosedNotice{Id: []byte(id), IsRing: true}, false)
 		}
 	}
 }
@@ -102,6 +145,7 @@ func (t *Table) expireRings() {
 	mayHaveMissedTime := t.nextExpiryAt == 0 && elapsedClock.GetGapEnd() == elapsedClock.PeekTimeAt(elapsedClock.GetStartTime())
 	t.nextExpiryAt = t.options.Now.Add(expiryInterval)
 	maps.DeleteFunc(t.allowances, func(_ ringPair, allowance clock.Allowance) bool { return allowance.IsFull(t.options.Now) })
+	t.expireClosedRings()
 	now := t.options.GetElapsedTime()
 	for _, ends := range t.endsByTarget {
 		for key, end := range ends {

@@ -3,16 +3,13 @@
 // Each server owns a set of notices for the users of each server, and that server stores a copy. The owner derives the notices
 // of invites from its rooms' resolved states, so a replay of its log restores them, and it sweeps the whole set on each link, which
 // restores the copy. The inviter's server announces an invite, and deletes the notice once its state has another event for
-// that user. It may be cut off or have left the room, so the servers that end the invite close the copy by the invite's ID: the user's
-// own by its state, and a third by a withdrawal. A closed notice stays closed until its announcer replaces or deletes it.
+// that user. It may be cut off or have left the room, so the user's server and the moderators' servers derive a withdrawal, which hides
+// the invite's ID. A withdrawal ends if its cause is revoked. A decline, an answer and an erasure are final: see closing.go.
 //
 // The methods of Table run on the core's event loop.
 package notices
 
 import (
-	"bytes"
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/core/loopstate"
@@ -42,6 +39,9 @@ type Options struct {
 	IsInCall func(userID, roomID string) bool
 	// NotifyUser follows each change of a local user's notices.
 	NotifyUser func(userID string, room store.RoomHash)
+	// FindErasure returns the erasure of a user, or nil. RepeatErasure purges that user's deleted rows again.
+	FindErasure   func(userID string) *pb.Erasure
+	RepeatErasure func(userID string)
 }
 
 // Table has this server's notices, and its copies of other servers' notices.
@@ -51,6 +51,9 @@ type Table struct {
 	peers   map[string]*peer
 	// busyPeers has the peers for which Flush may have work.
 	busyPeers map[*peer]struct{}
+	// isServing is set by the first Flush. unlogged has the tombstones that precede it, when the log takes no record.
+	isServing bool
+	unlogged  []*pb.ClosedNotice
 	rings
 }
 
@@ -77,8 +80,11 @@ func (t *Table) findNotice(key store.NoticeKey) *pb.Notice {
 	return notice
 }
 
-// setNotice is the only write of a notice. next is nil for a deletion.
+// setNotice is the only write of a notice. next is nil for a deletion, and a closed one is deleted too.
 func (t *Table) setNotice(key store.NoticeKey, next *pb.Notice) {
+	if next != nil && t.isClosed(next) {
+		next = nil
+	}
 	previous := t.findNotice(key)
 	if proto.Equal(previous, next) {
 		return
@@ -121,79 +127,33 @@ func (t *Table) adjustCounts(key store.NoticeKey, notice *pb.Notice, delta int) 
 	return true
 }
 
-// closeNotice ends the listing of a notice for a local user. This server's own need no record of that.
-func (t *Table) closeNotice(key store.NoticeKey, notice *pb.Notice) {
-	if key.Announcer == t.options.ServerName {
-		t.setNotice(key, nil)
-		return
-	}
-	closed := proto.CloneOf(notice)
-	closed.IsClosed = true
-	t.setNotice(key, closed)
-}
-
-// closeInvite closes the notices of the invite with the ID in ended: that of the inviter's server, and this server's own.
-func (t *Table) closeInvite(ended *pb.Notice) {
-	for _, announcer := range []string{event.GetServerName(ended.SenderId), t.options.ServerName} {
-		key := store.NewNoticeKey(announcer, ended)
-		if notice := t.findNotice(key); notice != nil && bytes.Equal(notice.Id, ended.Id) {
-			t.closeNotice(key, notice)
-		}
-	}
-}
-
-// ObserveMember follows a change of the member event of userID in state, if that event was or is an invite. A server also announces
+// ObserveMember follows an event of userID in state that is an invite, or replaces one. A server also announces
 // another server's invite to its own user, since a stored invite of release 0.3 has no announcement.
 func (t *Table) ObserveMember(state *room.Graph, userID string) {
 	if event.IsServerUserID(userID) { // It has no login.
 		return
 	}
 	current, isLocalUser := state.GetMemberEvent(userID), t.isLocal(userID)
-	notice := &pb.Notice{UserId: userID, RoomId: state.GetRoomID(), SenderId: current.Sender, Id: current.ID[:]}
-	key := store.NewNoticeKey(t.options.ServerName, notice)
-	if current.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE && (isLocalUser || t.isLocal(current.Sender)) {
-		notice.RoomName = state.GetName()
-		t.setNotice(key, notice)
-		return
+	answered, withdrawn := room.FindEndedInvites(state, userID)
+	describeInvite := func(invite room.MemberEvent) *pb.Notice {
+		return &pb.Notice{UserId: userID, RoomId: state.GetRoomID(), SenderId: invite.Sender, Id: invite.ID[:]}
 	}
-	ended, hasEnded := room.FindEndedInvite(state, userID)
-	notice.SenderId, notice.Id = ended.Sender, ended.ID[:]
-	if hasEnded && isLocalUser {
-		t.closeInvite(notice)
+	if isLocalUser && answered.Sender != "" {
+		t.closeInvite(describeInvite(answered))
 	}
-	if hasEnded && (isLocalUser && !t.isRingingForOtherInvite(notice) || !isLocalUser && current.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN) {
-		t.StopRings(userID, notice.RoomId)
+	var next *pb.Notice
+	switch isInvited := current.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE; {
+	case isInvited && (t.isLocal(current.Sender) || isLocalUser && !t.mayBeClosedWithoutTombstone(describeInvite(current))):
+		next = describeInvite(current)
+		next.RoomName = state.GetName()
+	case withdrawn.Sender != "" && state.HasServer(t.options.ServerName) && (isLocalUser || state.HasModerator(t.options.ServerName)):
+		next = describeInvite(withdrawn)
+		next.IsWithdrawal, next.IsClosed = true, isLocalUser
 	}
-	if notice.IsWithdrawal = hasEnded && !isLocalUser && t.isLocal(current.Sender) && !t.isLocal(ended.Sender); !notice.IsWithdrawal {
-		notice = nil
+	t.setNotice(store.NewNoticeKey(t.options.ServerName, describeInvite(current)), next)
+	if current.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
+		t.stopInviteeRings(ringTarget{userID, state.GetRoomID()}, answered.ID, current.Sender == userID)
 	}
-	t.setNotice(key, notice)
-}
-
-// isRingingForOtherInvite reports whether the user of ended has a ring and another server's open invite in that room. A server that is
-// not in the room can learn of an ended invite long after the next one was announced.
-func (t *Table) isRingingForOtherInvite(ended *pb.Notice) bool {
-	return len(t.endsByTarget[ringTarget{ended.UserId, ended.RoomId}]) > 0 &&
-		slices.ContainsFunc(t.listUserNotices(t.options.ServerName, store.HashUserID(ended.UserId)), func(stored store.StoredNotice) bool {
-			return stored.RoomId == ended.RoomId && !stored.IsRing && !stored.IsClosed && stored.Key.Announcer != t.options.ServerName
-		})
-}
-
-// CloseAll closes a local user's invitations and rings in a room.
-func (t *Table) CloseAll(userID, roomID string) {
-	for _, stored := range t.listUserNotices(t.options.ServerName, store.HashUserID(userID)) {
-		if stored.RoomId == roomID {
-			t.closeNotice(stored.Key, stored.Notice)
-		}
-	}
-}
-
-// EraseUser deletes the notices for a user of userServer. The announcers get the same erasure, and so do not send them again.
-func (t *Table) EraseUser(userServer string, user store.UserHash) {
-	for _, stored := range t.listUserNotices(userServer, user) {
-		t.setNotice(stored.Key, nil)
-	}
-	t.rows.PurgeNotices() // It covers those that were deleted earlier.
 }
 
 func (t *Table) listUserNotices(userServer string, user store.UserHash) []store.StoredNotice {

@@ -118,7 +118,7 @@ func (s MyRoomsRequests) RingUser(ctx context.Context, roomID string, caller Cal
 				return nil, err
 			}
 		}
-		settled = s.ringUsers(roomID, caller, userIDs, duration)
+		settled = s.ringUsers(r, caller, userIDs, duration)
 		return nil, nil
 	})
 	if err != nil {
@@ -141,9 +141,13 @@ func (r *Room) resolveCallee(callerID, typedID string) ([]string, error) {
 	return result.GetUserIds(), err
 }
 
-func (s MyRoomsRequests) ringUsers(roomID string, caller Caller, userIDs []string, duration time.Duration) (settled <-chan struct{}) {
+func (s MyRoomsRequests) ringUsers(r *Room, caller Caller, userIDs []string, duration time.Duration) (settled <-chan struct{}) {
 	for _, userID := range userIDs {
-		settled = s.rooms.Notices.Ring(&pb.Notice{UserId: userID, RoomId: roomID, SenderId: caller.UserID, SenderName: caller.Name}, duration)
+		ring := &pb.Notice{UserId: userID, RoomId: r.ID, SenderId: caller.UserID, SenderName: caller.Name}
+		if member := r.GetState().GetMemberEvent(userID); member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
+			ring.InviteId, ring.RoomName = member.ID[:], r.GetState().GetName()
+		}
+		settled = s.rooms.Notices.Ring(ring, duration)
 	}
 	return settled
 }
@@ -174,8 +178,11 @@ func (s MyRoomsRequests) InviteAndRing(ctx context.Context, roomID string, calle
 	}
 	var settled <-chan struct{}
 	err = s.host.Read(ctx, func() error {
-		settled = s.ringUsers(roomID, caller, receipt.Moderation.UserIds, max(endsAt.Sub(s.rooms.Now), 0))
-		return nil
+		r, err := s.findJoinedRoom(roomID, caller.UserID)
+		if err == nil {
+			settled = s.ringUsers(r, caller, receipt.Moderation.UserIds, max(endsAt.Sub(s.rooms.Now), 0))
+		}
+		return err
 	})
 	response := &pb.InviteUserResponse{Receipt: receipt}
 	if err == nil {

@@ -2,6 +2,7 @@ package roomlist
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -103,7 +104,7 @@ func (w *Watcher) listNotices(changes map[store.RoomHash]bool) (map[store.RoomHa
 	var stored []store.StoredNotice
 	var joined []store.RoomHash
 	err := w.source.Store.RunRead(func() (err error) {
-		stored, err = store.ListUserNotices(w.source.Store, event.GetServerName(w.userID), store.HashUserID(w.userID))
+		stored, err = w.readOpenNotices()
 		if err == nil && !w.hasSnapshot {
 			joined, err = store.ListJoinedRooms(w.source.Store, w.userID)
 		}
@@ -114,14 +115,30 @@ func (w *Watcher) listNotices(changes map[store.RoomHash]bool) (map[store.RoomHa
 	}
 	byRoom := map[store.RoomHash][]store.StoredNotice{}
 	for _, notice := range stored {
-		if hash := store.HashRoomID(notice.RoomId); !notice.IsClosed && w.source.IsActive(notice.Key.Announcer) {
-			byRoom[hash] = append(byRoom[hash], notice)
-			if !w.hasSnapshot {
-				changes[hash] = true
-			}
+		hash := store.HashRoomID(notice.RoomId)
+		if byRoom[hash] = append(byRoom[hash], notice); !w.hasSnapshot {
+			changes[hash] = true
 		}
 	}
 	return byRoom, err
+}
+
+// readOpenNotices omits the notices that are closed or withdrawn, the rings of withdrawn invites, and those of revoked servers.
+func (w *Watcher) readOpenNotices() ([]store.StoredNotice, error) {
+	stored, err := store.ListUserNotices(w.source.Store, event.GetServerName(w.userID), store.HashUserID(w.userID))
+	stored = slices.DeleteFunc(stored, func(notice store.StoredNotice) bool { return !w.source.IsActive(notice.Key.Announcer) })
+	isWithdrawn := map[string]bool{}
+	for _, notice := range stored {
+		if notice.IsWithdrawal {
+			isWithdrawn[string(notice.Id)] = true
+		}
+	}
+	stored = slices.DeleteFunc(stored, func(notice store.StoredNotice) bool {
+		hasTombstone, readError := store.HasClosedNotice(w.source.Store, store.NewClosedNotice(notice.Notice))
+		err = cmp.Or(err, readError)
+		return hasTombstone || notice.IsClosed || isWithdrawn[string(notice.Id)] || isWithdrawn[string(notice.InviteId)]
+	})
+	return stored, err
 }
 
 // readRoom sets both fields of result. It follows the room before the read, so that no later change is missed.
@@ -161,7 +178,9 @@ func (w *Watcher) readRoom(hash store.RoomHash, open []store.StoredNotice, resul
 			}
 		}
 	}
-	if result.room == nil {
+	if ring := result.ring; result.room == nil && ring.GetInviteId() != nil { // The room has not learnt of a decline.
+		result.room = &pb.MyRoom{RoomId: ring.RoomId, Name: ring.RoomName, Membership: pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, InviterId: ring.SenderId}
+	} else if result.room == nil {
 		result.ring = nil
 	}
 	return err

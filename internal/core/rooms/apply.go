@@ -317,6 +317,9 @@ func (t *Table) ApplyRecord(record *pb.LogRecord, events []*event.Event) error {
 	for _, replayed := range record.Erasures {
 		t.Erasures.ApplyErasure(replayed)
 	}
+	for _, closed := range record.ClosedNotices {
+		t.Notices.ReplayTombstone(closed)
+	}
 	for _, readable := range record.ReadableRanges {
 		t.GetWrites().PutReadableRange(readable)
 	}

@@ -27,13 +27,13 @@ type Notice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	UserId string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	RoomId string                 `protobuf:"bytes,2,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
-	// The name at the time of the invite. Empty in a ring.
+	// The name at the time of the invite. In a ring, only with `invite_id`.
 	RoomName string `protobuf:"bytes,3,opt,name=room_name,json=roomName,proto3" json:"room_name,omitempty"`
 	// The inviter or the caller, who is a user of the announcer except in a withdrawal.
 	SenderId string `protobuf:"bytes,4,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
 	// The invite's event ID, or 32 random bytes for a ring.
 	Id []byte `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
-	// The announcer has kicked or banned a user whom another server had invited.
+	// In the announcer's state, another server's invite was withdrawn, replaced or revoked. It hides `id` while it exists.
 	IsWithdrawal bool `protobuf:"varint,6,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
 	IsRing       bool `protobuf:"varint,7,opt,name=is_ring,json=isRing,proto3" json:"is_ring,omitempty"`
 	// In a ring: the name in the caller's token.
@@ -42,8 +42,10 @@ type Notice struct {
 	RemainingMs uint32 `protobuf:"varint,9,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	// In a stored ring: its end, on the elapsed clock.
 	EndElapsedUs int64 `protobuf:"varint,10,opt,name=end_elapsed_us,json=endElapsedUs,proto3" json:"end_elapsed_us,omitempty"`
-	// Only in the store of the user's server: the notice with this `id` was answered or withdrawn.
-	IsClosed      bool `protobuf:"varint,11,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// Only in the store of the user's server: release 0.4 must not list this row. This release sets it in withdrawals.
+	IsClosed bool `protobuf:"varint,11,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// In a ring of a user who is invited and not joined: the invite's event ID.
+	InviteId      []byte `protobuf:"bytes,160,opt,name=invite_id,json=inviteId,proto3" json:"invite_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *Notice) GetIsClosed() bool {
 	return false
 }
 
+func (x *Notice) GetInviteId() []byte {
+	if x != nil {
+		return x.InviteId
+	}
+	return nil
+}
+
 // NoticeMessage replicates an announcer's notices to the server of their users. It needs protocol version 1.
 type NoticeMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -163,7 +172,9 @@ type NoticeMessage struct {
 	//	*NoticeMessage_Subscription
 	//	*NoticeMessage_Page
 	//	*NoticeMessage_Acknowledgement
-	Body          isNoticeMessage_Body `protobuf_oneof:"body"`
+	Body isNoticeMessage_Body `protobuf_oneof:"body"`
+	// With `acknowledgement`: the IDs in the page that the users' server has closed. The announcer closes them too.
+	ClosedIds     [][]byte `protobuf:"bytes,160,rep,name=closed_ids,json=closedIds,proto3" json:"closed_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +241,13 @@ func (x *NoticeMessage) GetAcknowledgement() bool {
 		}
 	}
 	return false
+}
+
+func (x *NoticeMessage) GetClosedIds() [][]byte {
+	if x != nil {
+		return x.ClosedIds
+	}
+	return nil
 }
 
 type isNoticeMessage_Body interface {
@@ -434,11 +452,65 @@ func (x *RoomListing) GetIsParticipant() bool {
 	return false
 }
 
+// ClosedNotice is the tombstone of a notice that was declined, answered or erased. It names no user.
+type ClosedNotice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A ring's tombstone is deleted once the ring must have ended. An invitation's is permanent.
+	IsRing        bool `protobuf:"varint,2,opt,name=is_ring,json=isRing,proto3" json:"is_ring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedNotice) Reset() {
+	*x = ClosedNotice{}
+	mi := &file_rollcall_v1_notice_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedNotice) ProtoMessage() {}
+
+func (x *ClosedNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_notice_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedNotice.ProtoReflect.Descriptor instead.
+func (*ClosedNotice) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_notice_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClosedNotice) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ClosedNotice) GetIsRing() bool {
+	if x != nil {
+		return x.IsRing
+	}
+	return false
+}
+
 var File_rollcall_v1_notice_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_notice_proto_rawDesc = "" +
 	"\n" +
-	"\x18rollcall/v1/notice.proto\x12\vrollcall.v1\"\xc9\x02\n" +
+	"\x18rollcall/v1/notice.proto\x12\vrollcall.v1\"\xe7\x02\n" +
 	"\x06Notice\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x17\n" +
 	"\aroom_id\x18\x02 \x01(\tR\x06roomId\x12\x1b\n" +
@@ -452,11 +524,14 @@ const file_rollcall_v1_notice_proto_rawDesc = "" +
 	"\fremaining_ms\x18\t \x01(\rR\vremainingMs\x12$\n" +
 	"\x0eend_elapsed_us\x18\n" +
 	" \x01(\x03R\fendElapsedUs\x12\x1b\n" +
-	"\tis_closed\x18\v \x01(\bR\bisClosed\"\x98\x01\n" +
+	"\tis_closed\x18\v \x01(\bR\bisClosed\x12\x1c\n" +
+	"\tinvite_id\x18\xa0\x01 \x01(\fR\binviteId\"\xb8\x01\n" +
 	"\rNoticeMessage\x12$\n" +
 	"\fsubscription\x18\x01 \x01(\bH\x00R\fsubscription\x12-\n" +
 	"\x04page\x18\x02 \x01(\v2\x17.rollcall.v1.NoticePageH\x00R\x04page\x12*\n" +
-	"\x0facknowledgement\x18\x03 \x01(\bH\x00R\x0facknowledgementB\x06\n" +
+	"\x0facknowledgement\x18\x03 \x01(\bH\x00R\x0facknowledgement\x12\x1e\n" +
+	"\n" +
+	"closed_ids\x18\xa0\x01 \x03(\fR\tclosedIdsB\x06\n" +
 	"\x04body\"m\n" +
 	"\n" +
 	"NoticePage\x120\n" +
@@ -472,7 +547,10 @@ const file_rollcall_v1_notice_proto_rawDesc = "" +
 	"\x0eis_participant\x18\x04 \x01(\bR\risParticipant\x1a9\n" +
 	"\vLevelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\xa6\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"7\n" +
+	"\fClosedNotice\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x17\n" +
+	"\ais_ring\x18\x02 \x01(\bR\x06isRingB\xa6\x01\n" +
 	"\x0fcom.rollcall.v1B\vNoticeProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -487,20 +565,21 @@ func file_rollcall_v1_notice_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_notice_proto_rawDescData
 }
 
-var file_rollcall_v1_notice_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rollcall_v1_notice_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rollcall_v1_notice_proto_goTypes = []any{
 	(*Notice)(nil),        // 0: rollcall.v1.Notice
 	(*NoticeMessage)(nil), // 1: rollcall.v1.NoticeMessage
 	(*NoticePage)(nil),    // 2: rollcall.v1.NoticePage
 	(*NoticeRange)(nil),   // 3: rollcall.v1.NoticeRange
 	(*RoomListing)(nil),   // 4: rollcall.v1.RoomListing
-	nil,                   // 5: rollcall.v1.RoomListing.LevelsEntry
+	(*ClosedNotice)(nil),  // 5: rollcall.v1.ClosedNotice
+	nil,                   // 6: rollcall.v1.RoomListing.LevelsEntry
 }
 var file_rollcall_v1_notice_proto_depIdxs = []int32{
 	2, // 0: rollcall.v1.NoticeMessage.page:type_name -> rollcall.v1.NoticePage
 	3, // 1: rollcall.v1.NoticePage.ranges:type_name -> rollcall.v1.NoticeRange
 	0, // 2: rollcall.v1.NoticePage.notices:type_name -> rollcall.v1.Notice
-	5, // 3: rollcall.v1.RoomListing.levels:type_name -> rollcall.v1.RoomListing.LevelsEntry
+	6, // 3: rollcall.v1.RoomListing.levels:type_name -> rollcall.v1.RoomListing.LevelsEntry
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -524,7 +603,7 @@ func file_rollcall_v1_notice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_notice_proto_rawDesc), len(file_rollcall_v1_notice_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -992,6 +992,8 @@ type Erasure struct {
 	// The SHA-256 of "rollcall.v1 erasure" and the user ID.
 	UserHash []byte `protobuf:"bytes,1,opt,name=user_hash,json=userHash,proto3" json:"user_hash,omitempty"`
 	BeforeMs int64  `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	// The user's server has closed the notices that it covers: see NoticeMessage.closed_ids. One of release 0.4 covers all of the user's.
+	HasClosedNotices bool `protobuf:"varint,160,opt,name=has_closed_notices,json=hasClosedNotices,proto3" json:"has_closed_notices,omitempty"`
 	// The user's server. Only in the store and the log.
 	Origin string `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The fields below are only in the store, and the lists only on the user's server.
@@ -1046,6 +1048,13 @@ func (x *Erasure) GetBeforeMs() int64 {
 		return x.BeforeMs
 	}
 	return 0
+}
+
+func (x *Erasure) GetHasClosedNotices() bool {
+	if x != nil {
+		return x.HasClosedNotices
+	}
+	return false
 }
 
 func (x *Erasure) GetOrigin() string {
@@ -2331,6 +2340,7 @@ type LogRecord struct {
 	ReadableRanges []*ReadableRange   `protobuf:"bytes,20,rep,name=readable_ranges,json=readableRanges,proto3" json:"readable_ranges,omitempty"`
 	GuestLinks     []*GuestLinkRecord `protobuf:"bytes,50,rep,name=guest_links,json=guestLinks,proto3" json:"guest_links,omitempty"`
 	KnockDecisions []*DecisionRecord  `protobuf:"bytes,51,rep,name=knock_decisions,json=knockDecisions,proto3" json:"knock_decisions,omitempty"`
+	ClosedNotices  []*ClosedNotice    `protobuf:"bytes,160,rep,name=closed_notices,json=closedNotices,proto3" json:"closed_notices,omitempty"`
 	// The checkpoint of the elapsed clock. A replay converts each field whose name ends with `elapsed_us`, at any depth.
 	ElapsedCheckpoint []byte `protobuf:"bytes,30,opt,name=elapsed_checkpoint,json=elapsedCheckpoint,proto3" json:"elapsed_checkpoint,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -2447,6 +2457,13 @@ func (x *LogRecord) GetGuestLinks() []*GuestLinkRecord {
 func (x *LogRecord) GetKnockDecisions() []*DecisionRecord {
 	if x != nil {
 		return x.KnockDecisions
+	}
+	return nil
+}
+
+func (x *LogRecord) GetClosedNotices() []*ClosedNotice {
+	if x != nil {
+		return x.ClosedNotices
 	}
 	return nil
 }
@@ -3555,10 +3572,11 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x11tip_created_at_ms\x18\x03 \x01(\x03R\x0etipCreatedAtMs\x12\x16\n" +
 	"\x06bounds\x18\x04 \x03(\x04R\x06bounds\x12-\n" +
 	"\x12provisional_bounds\x18\x05 \x03(\x04R\x11provisionalBounds\x12\x17\n" +
-	"\aroom_id\x18\x06 \x01(\tR\x06roomId\"\x83\x02\n" +
+	"\aroom_id\x18\x06 \x01(\tR\x06roomId\"\xb2\x02\n" +
 	"\aErasure\x12\x1b\n" +
 	"\tuser_hash\x18\x01 \x01(\fR\buserHash\x12\x1b\n" +
-	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\x12\x16\n" +
+	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\x12-\n" +
+	"\x12has_closed_notices\x18\xa0\x01 \x01(\bR\x10hasClosedNotices\x12\x16\n" +
 	"\x06origin\x18\x03 \x01(\tR\x06origin\x12\x17\n" +
 	"\ais_done\x18\x04 \x01(\bR\x06isDone\x12+\n" +
 	"\x11confirmed_servers\x18\x05 \x03(\tR\x10confirmedServers\x12/\n" +
@@ -3657,7 +3675,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x87\x06\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xca\x06\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
 	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
@@ -3674,7 +3692,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0freadable_ranges\x18\x14 \x03(\v2\x1a.rollcall.v1.ReadableRangeR\x0ereadableRanges\x12=\n" +
 	"\vguest_links\x182 \x03(\v2\x1c.rollcall.v1.GuestLinkRecordR\n" +
 	"guestLinks\x12D\n" +
-	"\x0fknock_decisions\x183 \x03(\v2\x1b.rollcall.v1.DecisionRecordR\x0eknockDecisions\x12-\n" +
+	"\x0fknock_decisions\x183 \x03(\v2\x1b.rollcall.v1.DecisionRecordR\x0eknockDecisions\x12A\n" +
+	"\x0eclosed_notices\x18\xa0\x01 \x03(\v2\x19.rollcall.v1.ClosedNoticeR\rclosedNotices\x12-\n" +
 	"\x12elapsed_checkpoint\x18\x1e \x01(\fR\x11elapsedCheckpointJ\x06\b\xe8\a\x10\xe9\aJ\x06\b\xe9\a\x10\xea\a\":\n" +
 	"\n" +
 	"WriteValue\x12\x16\n" +
@@ -3826,7 +3845,8 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*SignedEvent)(nil),        // 42: rollcall.v1.SignedEvent
 	(*GuestLinkRecord)(nil),    // 43: rollcall.v1.GuestLinkRecord
 	(*DecisionRecord)(nil),     // 44: rollcall.v1.DecisionRecord
-	(LeaveReason)(0),           // 45: rollcall.v1.LeaveReason
+	(*ClosedNotice)(nil),       // 45: rollcall.v1.ClosedNotice
+	(LeaveReason)(0),           // 46: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
@@ -3886,25 +3906,26 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	28, // 54: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
 	43, // 55: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
 	44, // 56: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
-	8,  // 57: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	8,  // 58: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	45, // 59: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	31, // 60: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	33, // 61: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
-	32, // 62: rollcall.v1.Expiry.operator_removals:type_name -> rollcall.v1.OperatorRemoval
-	30, // 63: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	31, // 64: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	34, // 65: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
-	45, // 66: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	26, // 67: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	35, // 68: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	35, // 69: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
-	38, // 70: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	45, // 57: rollcall.v1.LogRecord.closed_notices:type_name -> rollcall.v1.ClosedNotice
+	8,  // 58: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	8,  // 59: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
+	46, // 60: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	31, // 61: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	33, // 62: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	32, // 63: rollcall.v1.Expiry.operator_removals:type_name -> rollcall.v1.OperatorRemoval
+	30, // 64: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	31, // 65: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	34, // 66: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
+	46, // 67: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	26, // 68: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	35, // 69: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	35, // 70: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
+	38, // 71: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
