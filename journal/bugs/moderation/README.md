@@ -5,6 +5,7 @@
 - [A concurrently banned moderator's promotion stays](banned-moderators-promotion-stays.md)
 - [After a short pause, `EndCall` never returned](call-end-hangs-after-a-pause.md)
 - [After a failover or a short pause, the end of a call missed an earlier joiner](call-end-misses-a-join-of-an-outage.md)
+- [A declined, answered or erased invitation or ring was listed again](closed-notice-returns.md)
 - [An acknowledged ban or demotion was dropped because somebody else joined](core-ban-dropped-by-join.md)
 - [An invite could not be declined](core-decline-invite.md)
 - [`EndCall` just after an entry ended only some memberships](core-end-call-after-entry.md)
@@ -12,6 +13,7 @@
 - [An acknowledged lock or end of a call lost to the event that it replaced](core-lock-reverted.md)
 - [A kicked moderator's acts outlived its revoked return](dropped-join-keeps-moderation.md)
 - [A silence that overtook a revoked promotion never applied](early-silence-never-applies.md)
+- [An invitation outlasted its withdrawal or revocation](ended-invite-stays-listed.md)
 - [A server that entered a room lacked the stage](entering-server-lacks-grants.md)
 - [An erasure lifted a guest's ban and a silence](erasure-lifts-a-restriction.md)
 - [`WatchEvents` omitted guests' bans and silences](event-stream-omits-restrictions.md)
@@ -44,6 +46,7 @@
 - [A lock had no effect during a join storm, or while its server was down](reverted-lock-admits-users.md)
 - [An unban that a merge had undone was not repeated](reverted-unban-is-not-repeated.md)
 - [A lock dropped an invited user's join, and two promotions a valid ban](revocation-ignores-concurrent-grants.md)
+- [A ring was reported as delivered and never shown](ring-hidden-after-a-decline.md)
 - [A second end of the call returned a member to a third server's roster](second-end-call-returns-a-member.md)
 - [The next speaker was a silenced user](silenced-hand-gets-the-floor.md)
 - [Two restarts made an earlier end of the call refuse a rejoin](two-restarts-revive-an-earlier-call-end.md)

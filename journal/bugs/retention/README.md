@@ -16,6 +16,7 @@
 - [An erasure was confirmed while a rolled-back node was rejoining](erasure-confirmed-while-node-rejoins.md)
 - [An erasure kept the join time of an expired stay](erasure-keeps-an-expired-join-time.md)
 - [An erasure kept the arrival times of a stay](erasure-keeps-arrival-times.md)
+- [An erasure deleted a later invitation, and kept a caller's name](erasure-misjudges-notices.md)
 - [An erasure never reached a server that was added later](erasure-new-server.md)
 - [A stay that shares its sequence numbers could not be erased alone](erasure-of-a-forked-stay.md)
 - [A node kept erased data in its Raft log](erasure-raft-log.md)
