@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/notice.proto.
  */
 export const file_rollcall_v1_notice: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9ub3RpY2UucHJvdG8SC3JvbGxjYWxsLnYxItoBCgZOb3RpY2USDwoHdXNlcl9pZBgBIAEoCRIPCgdyb29tX2lkGAIgASgJEhEKCXJvb21fbmFtZRgDIAEoCRIRCglzZW5kZXJfaWQYBCABKAkSCgoCaWQYBSABKAwSFQoNaXNfd2l0aGRyYXdhbBgGIAEoCBIPCgdpc19yaW5nGAcgASgIEhMKC3NlbmRlcl9uYW1lGAggASgJEhQKDHJlbWFpbmluZ19tcxgJIAEoDRIWCg5lbmRfZWxhcHNlZF91cxgKIAEoAxIRCglpc19jbG9zZWQYCyABKAgicwoNTm90aWNlTWVzc2FnZRIWCgxzdWJzY3JpcHRpb24YASABKAhIABInCgRwYWdlGAIgASgLMhcucm9sbGNhbGwudjEuTm90aWNlUGFnZUgAEhkKD2Fja25vd2xlZGdlbWVudBgDIAEoCEgAQgYKBGJvZHkiXAoKTm90aWNlUGFnZRIoCgZyYW5nZXMYASADKAsyGC5yb2xsY2FsbC52MS5Ob3RpY2VSYW5nZRIkCgdub3RpY2VzGAIgAygLMhMucm9sbGNhbGwudjEuTm90aWNlIjEKC05vdGljZVJhbmdlEhEKCWZpcnN0X2tleRgBIAEoDBIPCgdlbmRfa2V5GAIgASgMIqkBCgtSb29tTGlzdGluZxIPCgdyb29tX2lkGAEgASgJEgwKBG5hbWUYAiABKAkSNAoGbGV2ZWxzGAMgAygLMiQucm9sbGNhbGwudjEuUm9vbUxpc3RpbmcuTGV2ZWxzRW50cnkSFgoOaXNfcGFydGljaXBhbnQYBCABKAgaLQoLTGV2ZWxzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AWIGcHJvdG8z");
+  fileDesc("Chhyb2xsY2FsbC92MS9ub3RpY2UucHJvdG8SC3JvbGxjYWxsLnYxIu4BCgZOb3RpY2USDwoHdXNlcl9pZBgBIAEoCRIPCgdyb29tX2lkGAIgASgJEhEKCXJvb21fbmFtZRgDIAEoCRIRCglzZW5kZXJfaWQYBCABKAkSCgoCaWQYBSABKAwSFQoNaXNfd2l0aGRyYXdhbBgGIAEoCBIPCgdpc19yaW5nGAcgASgIEhMKC3NlbmRlcl9uYW1lGAggASgJEhQKDHJlbWFpbmluZ19tcxgJIAEoDRIWCg5lbmRfZWxhcHNlZF91cxgKIAEoAxIRCglpc19jbG9zZWQYCyABKAgSEgoJaW52aXRlX2lkGKABIAEoDCKIAQoNTm90aWNlTWVzc2FnZRIWCgxzdWJzY3JpcHRpb24YASABKAhIABInCgRwYWdlGAIgASgLMhcucm9sbGNhbGwudjEuTm90aWNlUGFnZUgAEhkKD2Fja25vd2xlZGdlbWVudBgDIAEoCEgAEhMKCmNsb3NlZF9pZHMYoAEgAygMQgYKBGJvZHkiXAoKTm90aWNlUGFnZRIoCgZyYW5nZXMYASADKAsyGC5yb2xsY2FsbC52MS5Ob3RpY2VSYW5nZRIkCgdub3RpY2VzGAIgAygLMhMucm9sbGNhbGwudjEuTm90aWNlIjEKC05vdGljZVJhbmdlEhEKCWZpcnN0X2tleRgBIAEoDBIPCgdlbmRfa2V5GAIgASgMIqkBCgtSb29tTGlzdGluZxIPCgdyb29tX2lkGAEgASgJEgwKBG5hbWUYAiABKAkSNAoGbGV2ZWxzGAMgAygLMiQucm9sbGNhbGwudjEuUm9vbUxpc3RpbmcuTGV2ZWxzRW50cnkSFgoOaXNfcGFydGljaXBhbnQYBCABKAgaLQoLTGV2ZWxzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASIrCgxDbG9zZWROb3RpY2USCgoCaWQYASABKAwSDwoHaXNfcmluZxgCIAEoCGIGcHJvdG8z");
 
 /**
  * Notice tells a user's server of an invite or a ring. The server that writes it is its announcer. Its key is the first
@@ -30,7 +30,7 @@ export type Notice = Message<"rollcall.v1.Notice"> & {
   roomId: string;
 
   /**
-   * The name at the time of the invite. Empty in a ring.
+   * The name at the time of the invite. In a ring, only with `invite_id`.
    *
    * @generated from field: string room_name = 3;
    */
@@ -51,7 +51,7 @@ export type Notice = Message<"rollcall.v1.Notice"> & {
   id: Uint8Array;
 
   /**
-   * The announcer has kicked or banned a user whom another server had invited.
+   * In the announcer's state, another server's invite was withdrawn, replaced or revoked. It hides `id` while it exists.
    *
    * @generated from field: bool is_withdrawal = 6;
    */
@@ -84,11 +84,18 @@ export type Notice = Message<"rollcall.v1.Notice"> & {
   endElapsedUs: bigint;
 
   /**
-   * Only in the store of the user's server: the notice with this `id` was answered or withdrawn.
+   * Only in the store of the user's server: release 0.4 must not list this row. This release sets it in withdrawals.
    *
    * @generated from field: bool is_closed = 11;
    */
   isClosed: boolean;
+
+  /**
+   * In a ring of a user who is invited and not joined: the invite's event ID.
+   *
+   * @generated from field: bytes invite_id = 160;
+   */
+  inviteId: Uint8Array;
 };
 
 /**
@@ -130,6 +137,13 @@ export type NoticeMessage = Message<"rollcall.v1.NoticeMessage"> & {
     value: boolean;
     case: "acknowledgement";
   } | { case: undefined; value?: undefined };
+
+  /**
+   * With `acknowledgement`: the IDs in the page that the users' server has closed. The announcer closes them too.
+   *
+   * @generated from field: repeated bytes closed_ids = 160;
+   */
+  closedIds: Uint8Array[];
 };
 
 /**
@@ -226,4 +240,30 @@ export type RoomListing = Message<"rollcall.v1.RoomListing"> & {
  */
 export const RoomListingSchema: GenMessage<RoomListing> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_notice, 4);
+
+/**
+ * ClosedNotice is the tombstone of a notice that was declined, answered or erased. It names no user.
+ *
+ * @generated from message rollcall.v1.ClosedNotice
+ */
+export type ClosedNotice = Message<"rollcall.v1.ClosedNotice"> & {
+  /**
+   * @generated from field: bytes id = 1;
+   */
+  id: Uint8Array;
+
+  /**
+   * A ring's tombstone is deleted once the ring must have ended. An invitation's is permanent.
+   *
+   * @generated from field: bool is_ring = 2;
+   */
+  isRing: boolean;
+};
+
+/**
+ * Describes the message rollcall.v1.ClosedNotice.
+ * Use `create(ClosedNoticeSchema)` to create a new message.
+ */
+export const ClosedNoticeSchema: GenMessage<ClosedNotice> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_notice, 5);
 
