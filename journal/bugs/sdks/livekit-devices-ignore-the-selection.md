@@ -9,6 +9,6 @@ A floor that was lost during a publication left the speaker unheard at later flo
 
 **Fix.** The attachment [owns the tracks and the selection](../../decisions/keys/livekit-frames-and-devices.md), and ignores the SFU's unmute. It reconnects when the SFU refuses a publication.
 
-**Cost.** Turning a device on is a new capture and publication. A speaker who loses the floor within a round trip of publishing loses the others' media for one reconnection.
+**Cost.** Turning a device on is a new capture and publication: 404 instead of 164 ms at a round trip of 100 ms. A speaker who loses the floor within a round trip of publishing loses the others' media for one reconnection.
 
 **Tests.** `web/test/browser/livekit-devices.test.ts`, which includes seeded random runs.

@@ -3,7 +3,7 @@
 **Found by** a model acting as tester, with a real LiveKit behind a proxy. The cases of Firefox and of the shared receiver were found by a model that read LiveKit's client.
 
 **How it showed.** With `keyProvider`, a track that was declared clear played after its mute and unmute, or when the SFU changed its declaration later. Replayed frames played too.
-In both formats, a receiver got its transform only at an event that the SFU can delay with a resume, and Firefox plays a receiver without one. One receiver could also serve two members' publications.
+In both formats, a receiver got its transform only at an event that the SFU can delay with a resume, and Firefox decoded the forged frames of a receiver without one. One receiver could also serve two members' publications.
 
 **Cause.** LiveKit's cryptor passes whatever the SFU declares to be clear, and a listener only disabled such tracks.
 

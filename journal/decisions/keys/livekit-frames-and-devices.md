@@ -24,7 +24,14 @@ The format was compared with the cryptor of `livekit-client` 2.26.3. The run wit
 | Mute, and keep the publication | Not built. The microphone stays captured, and the SFU can order an unmute. |
 | Stop and unpublish | Chosen. Turning a device on costs a capture and a publication, and a processor that was set on the old track is lost. |
 
-It replaces five methods of LiveKit's objects, of which `restart`, `setTrackEnabled` and `onPageLeave` are not public. The browser tests depend on each.
+From turning the microphone on to three decoded frames at a listener, in Chromium on three shared cores, as the median and range of 7 tries in one run each:
+
+| Signalling round trip | Mute and unmute, before | Stop and publish |
+| --- | --- | --- |
+| Loopback | 108 ms (103 to 114) | 237 ms (184 to 254) |
+| 100 ms | 164 ms (158 to 175) | 404 ms (391 to 475) |
+
+The attachment replaces six methods of LiveKit's objects, of which `restart`, `setTrackEnabled` and `onPageLeave` are not public. The browser tests depend on each.
 
 **Wrong guesses.** I assumed that a new publication need only not wait for one that the SFU has refused. It was accepted and never heard: the server keeps the refused track's offer, and
 matches it by kind to the next request. So a refusal now replaces the connection. I also assumed that Firefox gathers loopback candidates with `media.peerconnection.ice.loopback`. It did not, so its test has a network namespace.
