@@ -42,7 +42,10 @@ async function joinStage() {
     await clock.advance(0);
     return true;
   };
-  return { ...joined, changeEntry, answerUpdate };
+  /** The SDK sends each queued Update only after it has handled the previous answer, which takes real time. */
+  const answerUntilSending = () =>
+    waitUntil("the first frame", 30_000, async () => !(await answerUpdate()) && canEncrypt(call));
+  return { ...joined, changeEntry, answerUpdate, answerUntilSending };
 }
 
 const roleNames: Record<number, string> = {
@@ -88,8 +91,9 @@ test("no order of calls, aborts, replies and roles lets a muted device encrypt",
       if (unmutes.size === 0) assert.equal(await canEncrypt(call), false, `after action ${index}`);
     }
     await changeEntry({ stageRole: StageRole.FLOOR });
-    const started = call.startSpeaking();
-    while (await answerUpdate());
+    let hasStarted = false;
+    const started = call.startSpeaking().finally(() => (hasStarted = true));
+    await waitUntil("the start", 30_000, async () => !(await answerUpdate()) && hasStarted);
     await started;
     await call.encrypt(plaintext);
     call.close();
@@ -103,8 +107,8 @@ for (const [name, mute] of Object.entries<(call: Call) => unknown>({
   leave: (call) => call.leave().catch(ignoreError),
 })) {
   test(`an export or a frame that ${name} overtakes fails`, async () => {
-    const { call, answerUpdate } = await joinStage();
-    await Promise.all([call.startSpeaking(), answerUpdate()]);
+    const { call, answerUntilSending } = await joinStage();
+    await Promise.all([call.startSpeaking(), answerUntilSending()]);
     await call.exportSenderKey();
     const results = Promise.allSettled([call.exportSenderKey(), call.encrypt(plaintext)]);
     mute(call);
@@ -120,12 +124,11 @@ test("the guide's stage example unmutes at the floor, and not when the queue cha
   const guide = readFileSync(new URL("../../../docs/developer-guide.md", import.meta.url), "utf8");
   const example =
     /```ts\nawait call.raiseHand\(\);\n(.*?)```/s.exec(guide)?.[1] ?? assert.fail("the example is missing");
-  const { call, clock, socket, changeEntry, answerUpdate } = await joinStage();
+  const { call, clock, socket, changeEntry, answerUntilSending } = await joinStage();
   // eslint-disable-next-line @typescript-eslint/no-implied-eval -- It runs the guide's text.
   (new Function("call", "showError", example) as (...values: unknown[]) => void)(call, assert.ifError);
   await changeEntry({ stageRole: StageRole.FLOOR });
-  await answerUpdate();
-  assert.equal(await canEncrypt(call), true);
+  await answerUntilSending();
   call.stopSpeaking();
   socket.deliver({ case: "stageState", value: { handCount: 1, queueVersion: 1 } });
   await waitUntil("the hand", 5_000, () => call.getStage().handCount === 1);
