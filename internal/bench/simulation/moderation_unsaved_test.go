@@ -408,3 +408,60 @@ func TestLimitedLinkIssuesTokensOnlyForSavedUses(t *testing.T) {
 		})
 	}
 }
+
+func TestUnsavedRemovalEndsARejoinAfterAnOutage(t *testing.T) {
+	for name, decision := range map[string]moderation{"end of the call": callEnd, "removal": newRemoval("")} {
+		for _, linkDelay := range []time.Duration{0, 3 * time.Second} {
+			t.Run(fmt.Sprint(name, "/", linkDelay), func(t *testing.T) {
+				simulateRoom(t, 2, func(f *fixture) {
+					chair, removed := f.join(serverA, creatorName), f.join(serverB, "a")
+					f.waitUntil(3*time.Second, f.verifyCall(chair, removed))
+					f.cutServer(serverB)
+					removed.disconnect()
+					time.Sleep(5 * time.Second)
+					decision.decide(f)
+					time.Sleep(20 * time.Second)
+					f.Network.Heal(removed.hostName, f.Servers[serverB].Name)
+					time.Sleep(linkDelay)
+					f.Network.HealAll()
+					f.waitUntil(20*time.Second, removed.verifyRemoved(decision.expected, client.Denial{}))
+				})
+			})
+		}
+	}
+}
+
+func TestUnsavedBanOfAServersLastMemberOutlastsItsOrigin(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		chair, b, banned := f.join(serverA, creatorName), f.join(serverB, "b"), f.join(serverC, "banned")
+		f.waitUntil(5*time.Second, f.verifyCall(chair, b, banned))
+		f.Network.Cut(f.Servers[serverA].Name, f.Servers[serverC].Name)
+		// The crash precedes the answer, so that no relay can carry the ban to serverC.
+		go func() {
+			_, _ = f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverC, "banned")})
+		}()
+		f.waitUntil(time.Second, func() error { return f.verifyRosters(chair, b) })
+		f.Servers[serverA].Crash()
+		f.waitUntil(10*time.Second, banned.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM, client.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_BANNED, ModeratorID: f.formatUserID(serverA, creatorName)}))
+	})
+}
+
+func TestUnsavedLockReachesTheServerWhoseOnlyJoinItDrops(t *testing.T) {
+	simulateMemberRoom(t, 3, func(f *fixture) {
+		chair, b := f.join(serverA, creatorName), f.join(serverB, "b")
+		f.waitUntil(3*time.Second, f.verifyCall(chair, b))
+		f.cutServer(serverB)
+		f.requireNoError(getError(f.newRoomClient(serverB, "other").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})))
+		late := f.join(serverC, "late")
+		time.Sleep(3 * time.Second)
+		newGuestFixture(f).changeJoinRule(pb.JoinRule_JOIN_RULE_INVITE)
+		time.Sleep(3 * time.Second)
+		f.Network.HealAll()
+		f.waitUntil(15*time.Second, func() error {
+			if late.GetState().Phase == client.Ended {
+				return f.verifyRosters(chair, b)
+			}
+			return f.verifyRosters(chair, b, late)
+		})
+	})
+}

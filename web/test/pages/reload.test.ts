@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { findUnsavedReceipt } from "@rollcall/client";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fromBinary } from "@bufbuild/protobuf";
 import { ClientFrameSchema, type Join } from "../../src/generated/rollcall/v1/device_pb.js";
@@ -32,7 +33,8 @@ for (const [name, prepareRequest] of Object.entries(decisions)) {
     process.kill(pid, "SIGSTOP");
     let reload: Promise<unknown>;
     try {
-      await sendRequest();
+      // The paused server is one of two mirrors.
+      await assert.rejects(sendRequest(), (error) => findUnsavedReceipt(error) !== undefined);
       const unloading = page.waitForRequest((request) => request.isNavigationRequest());
       reload = page.reload();
       await unloading;
