@@ -327,7 +327,7 @@ Three servers shared one core from 10 s on, at nice 19 on a busy machine. Each r
 
 Two more runs were discarded, because the machine starved their generator. No run recorded how many joins were shed, so the 1 s and the hint are checked only by tests.
 
-The failures are an open [limit](../../../docs/known-issues.md). After the pause the server was ready within 2 s, so the accept gate applied for most of its grace period. I did not lift it there, because
+The failures are an open [limit](../../../README.md#known-issues). After the pause the server was ready within 2 s, so the accept gate applied for most of its grace period. I did not lift it there, because
 the restarted server, which accepts freely, did worse.
 
 ### Tests
@@ -413,7 +413,7 @@ The three tests whose limits moved by up to 0.5 s keep their margins or have sma
 
 ### Known limits
 
-| Row of [failures](../../../docs/known-issues.md) | Verdict |
+| Row of [failures](../../../README.md#known-issues) | Verdict |
 | --- | --- |
 | A leave lost without a trace | Inherent, as above |
 | A disk loss after a long outage | Inherent: P4 and P6 contradict each other |

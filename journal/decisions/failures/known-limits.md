@@ -2,7 +2,7 @@ Superseded in part by [the review of the limits](../checking/limit-review.md).
 
 # Why the known limits remain
 
-The README's [known issues](../../../docs/known-issues.md) list the situations that break the text of a promise. The checker
+The README's [known issues](../../../README.md#known-issues) list the situations that break the text of a promise. The checker
 excuses the rejoin after a disk loss, and does not time the restart of a bare majority.
 
 | Limit | Can a design avoid it? |
