@@ -147,7 +147,7 @@ func (a *Authenticator) HasKey(identity Identity) bool {
 }
 
 var acceptedAlgorithms = []jose.SignatureAlgorithm{
-	localAlgorithm, jose.EdDSA,
+	localAlgorithm, jose.EdDSA, ed25519Algorithm,
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512,
 }
 

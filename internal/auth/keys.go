@@ -1,11 +1,13 @@
 package auth
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
 )
 
 // usedKeyMembers has the members of a JSON Web Key that verify a signature, by "kty". "d" reveals a private key.
@@ -54,4 +56,29 @@ func decodeKey(members map[string]any) (key jose.JSONWebKey, err error) {
 		return key, fmt.Errorf(`"use" is %q, expected "sig"`, key.Use)
 	}
 	return key, nil
+}
+
+// ed25519Algorithm is the name that RFC 9864 gives to EdDSA on that curve. go-jose does not know it.
+const ed25519Algorithm jose.SignatureAlgorithm = "Ed25519"
+
+// isSignedBy reports whether key has signed token, with an algorithm that key allows.
+func isSignedBy(token *jwt.JSONWebToken, key jose.JSONWebKey) bool {
+	if public, isEd25519 := key.Key.(ed25519.PublicKey); isEd25519 {
+		return (key.Algorithm == "" || isEd25519Algorithm(jose.SignatureAlgorithm(key.Algorithm))) && token.Claims(ed25519Verifier(public)) == nil
+	}
+	return (key.Algorithm == "" || key.Algorithm == token.Headers[0].Algorithm) && token.Claims(key.Key) == nil
+}
+
+func isEd25519Algorithm(algorithm jose.SignatureAlgorithm) bool {
+	return algorithm == jose.EdDSA || algorithm == ed25519Algorithm
+}
+
+// ed25519Verifier is a jose.OpaqueVerifier for both names of the algorithm. decodeKey has validated the key.
+type ed25519Verifier ed25519.PublicKey
+
+func (v ed25519Verifier) VerifyPayload(payload, signature []byte, algorithm jose.SignatureAlgorithm) error {
+	if !isEd25519Algorithm(algorithm) || !ed25519.Verify(ed25519.PublicKey(v), payload, signature) {
+		return jose.ErrCryptoFailure
+	}
+	return nil
 }

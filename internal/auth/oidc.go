@@ -36,9 +36,7 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 	var lastKey any // findKey stops at the key that verifies the token.
 	err = p.findKey(ctx, func(key jose.JSONWebKey) bool {
 		lastKey = key.Key
-		return (header.KeyID == "" || header.KeyID == key.KeyID) &&
-			(key.Algorithm == "" || key.Algorithm == header.Algorithm) &&
-			token.Claims(key.Key) == nil
+		return (header.KeyID == "" || header.KeyID == key.KeyID) && isSignedBy(token, key)
 	})
 	if err != nil {
 		return Identity{}, err

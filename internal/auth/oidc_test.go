@@ -155,6 +155,9 @@ func TestProviderClaims(t *testing.T) {
 		{"an application's list of events", "events", []string{"hearing"}, accepted},
 		{"refresh token", "typ", "Refresh", unauthenticated},
 		{"access token", "typ", "Bearer", accepted},
+		{"issued to an app for this audience", "azp", "app", accepted},
+		{"bound to a key", "cnf", map[string]any{"jkt": "thumbprint"}, accepted},
+		{"a service's own token", "client_id", "alice", accepted},
 	} {
 		checkToken(t, a, c.name, p.signToken(p.Keypair, map[string]any{c.claim: c.value}), c.expected)
 	}

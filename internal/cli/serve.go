@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/governor"
 	"github.com/rollcall/rollcall/internal/server"
@@ -24,6 +25,12 @@ func (c *serveCommand) Run(ctx context.Context, console *Console, loaded config.
 	signal.Ignore(syscall.SIGHUP)
 	logger := loaded.Log.NewLogger(console.Stderr)
 	slog.SetDefault(logger) // Libraries write to the default of package log.
+	// The operator may have just copied these files here, and the start after a power loss needs them.
+	for _, path := range []string{c.Config, loaded.KeyFile, loaded.Federation.DirectoryFile, loaded.Devices.CertificateFile, loaded.Devices.PrivateKeyFile, loaded.DataDirectory} {
+		if err := atomicfile.Sync(path); err != nil {
+			return err
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	runtimeOptions := governor.Options{PollInterval: 100 * time.Millisecond}
 	if os.Getenv("GOGC") == "" {

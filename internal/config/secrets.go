@@ -183,6 +183,10 @@ func WatchSecrets(ctx context.Context, timer clock.Clock, logger *slog.Logger, p
 		if err == nil && !bytes.Equal(loaded.StorageSecret, current.StorageSecret) {
 			err = fmt.Errorf("%s: storage_secret must not change", path)
 		}
+		// A power loss must not take a key that is in use, and the operator's copy may not have synced it.
+		if err == nil && !reflect.DeepEqual(loaded, current) {
+			err = atomicfile.Sync(path)
+		}
 		if err != nil {
 			if err.Error() != loggedError {
 				logger.Error("key file not reloaded; the previous secrets stay in use", "error", err)

@@ -20,7 +20,7 @@ import (
 func (n *Node) loadMarker() error {
 	position := n.options.Marker.GetPosition()
 	nodeID, term := binary.BigEndian.Uint64(position.Segment[:]), binary.BigEndian.Uint64(position.Segment[8:])
-	n.guard.isContinuous = position.Index > 0 && nodeID == n.log.state.NodeId && n.log.hasEntry(&pb.LogPosition{Term: term, Index: position.Index})
+	n.guard.isContinuous = position.Index > 0 && !n.options.Marker.IsOutdated() && nodeID == n.log.state.NodeId && n.log.hasEntry(&pb.LogPosition{Term: term, Index: position.Index})
 	if nodeID != n.log.state.NodeId || position.Index <= n.log.getLastEntry().GetIndex() || n.guard.hasCopyMark {
 		return nil
 	}

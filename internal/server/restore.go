@@ -19,7 +19,11 @@ const sharedMemoryDirectory = "/dev/shm"
 func (s *server) openMarker() *marker.Marker {
 	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
 	dataDirectory, _ := filepath.Abs(s.Config.DataDirectory) // Without a working directory the store cannot open either.
-	opened, err := marker.Open(marker.GetPath(cmp.Or(runtimeDirectory, sharedMemoryDirectory), dataDirectory, s.Secrets.StorageSecret, s.Boot.ID))
+	path := marker.GetPath(cmp.Or(runtimeDirectory, sharedMemoryDirectory), dataDirectory, s.Secrets.StorageSecret, s.Boot.ID)
+	opened, err := marker.Open(path, marker.GetPointerPath(sharedMemoryDirectory, dataDirectory, s.Secrets.StorageSecret))
+	if opened.IsOutdated() {
+		s.Logger.Info("the previous run had another RUNTIME_DIRECTORY, host name or user, so the marker does not show that the disk is current")
+	}
 	if err != nil {
 		s.Logger.Warn("there is no marker, so the next start waits for a quorum of mirrors; set RUNTIME_DIRECTORY to a writable directory in memory", "error", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
 
 // makeDirectory makes path, private to the user, and makes it durable. It syncs every ancestor even
@@ -18,17 +19,46 @@ func makeDirectory(fileSystem vfs.FS, path string) error {
 	}
 	restrictAccess(fileSystem, path)
 	for parent := fileSystem.PathDir(path); parent != path; path, parent = parent, fileSystem.PathDir(parent) {
-		err := syncDirectory(fileSystem, parent)
-		isSystemDirectory := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
-		if err != nil && !isSystemDirectory {
+		if err := syncDirectory(fileSystem, parent); !isSyncedOrReadOnly(err) {
 			return err
 		}
 	}
 	return nil
 }
 
+func isSyncedOrReadOnly(err error) bool {
+	return err == nil || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
+}
+
+// maxConcurrentSyncCount is how many syncs of syncServerFiles can share a flush of the disk's cache.
+const maxConcurrentSyncCount = 32
+
+// syncServerFiles makes the server's files among names durable. Pebble takes them to be, but cp, rsync and tar sync
+// nothing. Each open does so, because DetectCopy misses files that were overwritten in place.
+func syncServerFiles(options Options, names []string) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(maxConcurrentSyncCount)
+	for _, name := range names {
+		// Closing any descriptor of LOCK would release the lock.
+		if !serverFileName.MatchString(name) || name == "LOCK" || name == checkpointDirectory {
+			continue
+		}
+		syncs.Go(func() error {
+			file, err := options.FS.Open(options.FS.PathJoin(options.Directory, name))
+			if err == nil {
+				err = errors.Join(file.Sync(), file.Close())
+			}
+			if isSyncedOrReadOnly(err) {
+				return nil
+			}
+			return err
+		})
+	}
+	return syncs.Wait() // pebble.Open syncs the directory.
+}
+
 // serverFileName matches the files that a server writes to its data directory, which may have others too.
-var serverFileName = regexp.MustCompile(`^(\d+\.(sst|log|blob)|(MANIFEST|OPTIONS)-\d+|marker\..*|LOCK|` + IdentityFileName + `|` + checkpointDirectory + `|directory.*\.toml)$`)
+var serverFileName = regexp.MustCompile(`^(\d+\.(sst|log|blob)|(MANIFEST|OPTIONS)-\d+|marker\..*|LOCK|` + IdentityFileName + `|` + checkpointDirectory + `|directory.*\.toml|oidc-keys\.json)$`)
 
 // restrictAccess removes the access of other users from the directory at path, and from the server's files in it. Each
 // suffices alone: the root of a volume may belong to another user, and a sticky directory such as /tmp is shared on purpose.

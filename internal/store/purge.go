@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -177,7 +178,7 @@ func (s *Store) rewriteFiles(ctx context.Context, timer clock.Clock, ranges []ke
 		return fmt.Errorf("replace the write-ahead logs: %w", err)
 	}
 	for _, compacted := range ranges {
-		if err := s.db.Compact(ctx, compacted.Start, compacted.End, true); err != nil {
+		if err := compactRange(ctx, s.db, compacted); err != nil {
 			return fmt.Errorf("compact a range of the prefix %c: %w", compacted.Start[0], err)
 		}
 	}
@@ -185,6 +186,30 @@ func (s *Store) rewriteFiles(ctx context.Context, timer clock.Clock, ranges []ke
 		return err
 	}
 	return s.purgeTemporaryDirectories(ctx, timer)
+}
+
+// compactRange merges the tombstones in keys with the rows that they delete. Compact stops one level below the deepest one at its
+// start, so it is repeated if other compactions may have moved a row further down meanwhile.
+func compactRange(ctx context.Context, db *pebble.DB, keys keyRange) error {
+	level, err := findDeepestLevel(db, keys)
+	for reachedLevel := -1; err == nil && level > reachedLevel; {
+		reachedLevel = level + 1
+		if err = db.Compact(ctx, keys.Start, keys.End, true); err == nil {
+			level, err = findDeepestLevel(db, keys)
+		}
+	}
+	return err
+}
+
+// findDeepestLevel returns the deepest level with a table that overlaps keys, or 0 if there is none.
+func findDeepestLevel(db *pebble.DB, keys keyRange) (deepestLevel int, _ error) {
+	levels, err := db.SSTables(pebble.WithKeyRangeFilter(keys.Start, keys.End))
+	for level, tables := range levels {
+		if len(tables) > 0 {
+			deepestLevel = level
+		}
+	}
+	return deepestLevel, err
 }
 
 // logRecycling lets a purge remove the write-ahead logs that Pebble keeps for reuse.

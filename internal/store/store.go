@@ -137,7 +137,7 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 	}()
 	// pebble.Open needs free space, which the temporary files of a crashed process may occupy.
 	previousNames, err := options.FS.List(options.Directory)
-	if err := errors.Join(err, s.removeUnusedDirectories(), s.pages.remove()); err != nil {
+	if err := errors.Join(err, s.removeUnusedDirectories(), s.pages.remove(), syncServerFiles(options, previousNames)); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
 	}
 	pebbleOptions := &pebble.Options{

@@ -19,12 +19,12 @@ func (m *Mirror) checkMarker(creationBootID uint64) error {
 	switch position := m.options.Marker.GetPosition(); {
 	case len(m.log.earlier) == 0:
 		// A run in the boot that created the database would have left a position.
-		m.isDiskVerified = m.isDiskVerified || position.Index == 0 && creationBootID != 0 && creationBootID == m.options.BootID
+		m.isDiskVerified = m.isDiskVerified || position.Index == 0 && !m.options.Marker.IsOutdated() && creationBootID != 0 && creationBootID == m.options.BootID
 		return nil
 	case position.Index == 0:
 		return nil
 	case m.log.hasPosition(position):
-		m.isDiskVerified = true
+		m.isDiskVerified = m.isDiskVerified || !m.options.Marker.IsOutdated()
 		return nil
 	}
 	m.options.Logger.Warn("the database lacks commits of the previous process on this machine, so this start waits for every mirror")

@@ -3,6 +3,7 @@ package mirror
 import (
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -267,6 +268,32 @@ func TestMarkerDecidesWhetherTheDiskIsOld(t *testing.T) {
 		if status := f.servers["a"].GetLogStatus(); status != LogTruncated {
 			t.Errorf("after the rollback the status is %d, expected %d", status, LogTruncated)
 		}
+	})
+}
+
+func TestOutdatedMarkerProvesNoDisk(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		directory := t.TempDir()
+		selectMarker := func(name string) {
+			opened, err := marker.Open(filepath.Join(directory, name), filepath.Join(directory, "last"))
+			requireNoError(t, err)
+			t.Cleanup(opened.Close)
+			f.servers["a"].marker = opened
+		}
+		selectMarker("unit")
+		f.restart("a")
+		f.fillMirrors()
+		f.crash("a")
+		oldDisk := f.copyDisk("a")
+		selectMarker("manual")
+		f.restart("a")
+		f.commitMirrored("a", "ban")
+		f.crash("b", "c")
+		f.replaceDisk("a", oldDisk)
+		selectMarker("unit")
+		f.start("a")
+		f.requireWait("a", "")
+		f.start("b", "c")
 	})
 }
 

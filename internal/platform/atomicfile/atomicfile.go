@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 )
 
@@ -92,20 +93,43 @@ func writeFile(path string, content io.Reader, mode fs.FileMode, install func(fr
 	if err := errors.Join(err, ignoreUnsupported(temporary.Chmod(mode)), temporary.Sync(), temporary.Close()); err != nil {
 		return err
 	}
-	// Windows cannot sync a directory that is open for reading.
-	if err := install(temporary.Name(), target); err != nil || runtime.GOOS == "windows" {
+	if err := install(temporary.Name(), target); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(target))
+	return syncPath(filepath.Dir(target))
+}
+
+// Sync makes a file that another program has written durable, with the directories that lead to it. It ignores
+// an empty path and an absent file.
+func Sync(path string) error {
+	target, err := filepath.EvalSymlinks(path)
+	if path == "" || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range slices.Compact([]string{path, target}) {
+		for previous := ""; err == nil && name != previous; previous, name = name, filepath.Dir(name) {
+			err = syncPath(name)
+		}
+	}
+	return err
+}
+
+// syncPath is a variable for tests.
+var syncPath = func(path string) error {
+	// Windows cannot sync what is open for reading, and opening a pipe would block.
+	if info, err := os.Stat(path); runtime.GOOS == "windows" || err == nil && !info.IsDir() && !info.Mode().IsRegular() {
+		return nil
+	}
+	file, err := os.Open(path)
 	if err != nil {
 		return ignoreUnsupported(err)
 	}
-	return errors.Join(ignoreUnsupported(directory.Sync()), directory.Close())
+	return errors.Join(ignoreUnsupported(file.Sync()), file.Close())
 }
 
 // ignoreUnsupported returns nil for the errors with which SMB, exFAT and FUSE mounts refuse modes and syncs of directories.
 func ignoreUnsupported(err error) error {
-	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
 		return nil
 	}
 	return err

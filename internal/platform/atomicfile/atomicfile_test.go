@@ -73,3 +73,22 @@ func TestWritesFollowSymbolicLinks(t *testing.T) {
 		t.Error("a loop of links was replaced")
 	}
 }
+
+func TestSyncCoversTheDirectoriesOfALinkAndOfItsTarget(t *testing.T) {
+	targetDirectory, err := filepath.EvalSymlinks(t.TempDir())
+	target, link := filepath.Join(targetDirectory, "key"), filepath.Join(t.TempDir(), "link")
+	if err := errors.Join(err, os.WriteFile(target, nil, 0o600), os.Symlink(target, link)); err != nil {
+		t.Fatal(err)
+	}
+	original, isSynced := syncPath, map[string]bool{}
+	defer func() { syncPath = original }()
+	syncPath = func(path string) error { isSynced[path] = true; return original(path) }
+	if err := errors.Join(Sync(link), Sync(link+"-absent"), Sync("")); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{target, targetDirectory, filepath.Dir(targetDirectory), filepath.Dir(link)} {
+		if !isSynced[path] {
+			t.Errorf("%s was not synced", path)
+		}
+	}
+}

@@ -20,6 +20,9 @@ type Marker struct {
 	acknowledgementCount uint64
 	// file, unless it is nil, keeps position for the next process.
 	file *os.File
+	// path is that of file. pointerPath is empty once that file names path.
+	path, pointerPath string
+	isOutdated        bool
 }
 
 // Position is the end of a log. A zero Index means that it is unknown.
@@ -38,17 +41,26 @@ func GetPath(runtimeDirectory, dataDirectory string, secret []byte, bootID uint6
 	return filepath.Join(runtimeDirectory, fmt.Sprintf("rollcall-%x", digest[:16]))
 }
 
+// GetPointerPath returns the file that has the path of the marker which was set last. A data directory has a marker for each
+// runtime directory and host name under which it has run, so sharedDirectory must be in memory, and the same for all runs.
+func GetPointerPath(sharedDirectory, dataDirectory string, secret []byte) string {
+	return GetPath(sharedDirectory, dataDirectory, secret, 0) + "-last"
+}
+
 // Open reads or creates the file at path. With an error it returns an empty Marker without a file.
-func Open(path string) (*Marker, error) {
+func Open(path, pointerPath string) (*Marker, error) {
+	lastPath, err := os.ReadFile(pointerPath)
+	marker := &Marker{path: path, pointerPath: pointerPath, isOutdated: !errors.Is(err, os.ErrNotExist) && string(lastPath) != path}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, os.ErrExist) {
 		file, err = openPrivateFile(path)
 	}
 	if err != nil {
 		_ = os.Remove(path) // A file that this process does not update must not prove a later start's disk.
-		return &Marker{}, err
+		return marker, err
 	}
-	marker, encoded := &Marker{file: file}, make([]byte, fileSize)
+	marker.file = file
+	encoded := make([]byte, fileSize)
 	if _, err := file.ReadAt(encoded, 0); err == nil {
 		marker.position = Position{[16]byte(encoded), binary.BigEndian.Uint64(encoded[16:])}
 		marker.acknowledgementCount = binary.BigEndian.Uint64(encoded[24:])
@@ -70,7 +82,15 @@ func openPrivateFile(path string) (*os.File, error) {
 
 // Clone returns a Marker without a file, as the next process would read it.
 func (m *Marker) Clone() *Marker {
-	return &Marker{position: m.GetPosition(), acknowledgementCount: m.GetAcknowledgementCount()}
+	return &Marker{position: m.GetPosition(), acknowledgementCount: m.GetAcknowledgementCount(), isOutdated: m.IsOutdated()}
+}
+
+// IsOutdated reports whether a later run may have set another marker. A disk that lacks the position is still an old copy, but
+// one that has it may be too.
+func (m *Marker) IsOutdated() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isOutdated
 }
 
 // Close leaves the file for the next process.
@@ -101,11 +121,30 @@ func (m *Marker) GetAcknowledgementCount() uint64 {
 func (m *Marker) SetPosition(position Position) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.position == position {
+	if m.position == position && m.pointerPath == "" {
 		return nil
 	}
-	m.position = position
-	return m.writeFile()
+	m.position, m.isOutdated = position, false
+	return errors.Join(m.writeFile(), m.writePointer())
+}
+
+// writePointer outdates the other markers, once. It writes an existing file in place, so that a run as root keeps its owner.
+func (m *Marker) writePointer() error {
+	pointerPath := m.pointerPath
+	if m.pointerPath = ""; pointerPath == "" {
+		return nil
+	}
+	file, err := openPrivateFile(pointerPath)
+	if errors.Is(err, os.ErrNotExist) {
+		if file, err = os.OpenFile(pointerPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return nil //nolint:nilerr // The system has no writable shared directory, so Open finds no pointer either.
+		}
+	}
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(m.path)
+	return errors.Join(err, file.Truncate(int64(len(m.path))), file.Close())
 }
 
 // SetAcknowledgementCount must follow the sync of count, and precede the acknowledgements.

@@ -11,7 +11,7 @@ func TestPositionOutlivesTheProcess(t *testing.T) {
 	path, position := GetPath(t.TempDir(), "/data", []byte("secret"), 1), Position{[16]byte{1, 2}, 7}
 	requirePosition := func(expected Position, isRefused bool) *Marker {
 		t.Helper()
-		marker, err := Open(path)
+		marker, err := Open(path, path+"-last")
 		t.Cleanup(marker.Close)
 		if actual := marker.GetPosition(); actual != expected || (err != nil) != isRefused {
 			t.Fatalf("Open returned %v and the error %v, expected %v", actual, err, expected)
@@ -34,17 +34,45 @@ func TestPositionOutlivesTheProcess(t *testing.T) {
 
 func TestBothValuesOutlastTheProcess(t *testing.T) {
 	path, position := GetPath(t.TempDir(), "/data", []byte("secret"), 1), Position{[16]byte{1, 2}, 7}
-	first, err := Open(path)
+	first, err := Open(path, path+"-last")
 	if err := errors.Join(err, first.SetAcknowledgementCount(9), first.SetPosition(position)); err != nil {
 		t.Fatal(err)
 	}
 	first.Close()
-	second, err := Open(path)
+	second, err := Open(path, path+"-last")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer second.Close()
 	if second.GetPosition() != position || second.GetAcknowledgementCount() != 9 {
 		t.Errorf("got %v and %d, expected %v and 9", second.GetPosition(), second.GetAcknowledgementCount(), position)
+	}
+}
+
+func TestOnlyTheMarkerThatWasSetLastIsCurrent(t *testing.T) {
+	pointerPath := GetPointerPath(t.TempDir(), "/data", nil)
+	unitPath, manualPath := GetPath(t.TempDir(), "/data", nil, 1), GetPath(t.TempDir(), "/data", nil, 2)+"-longer"
+	for index, run := range []struct {
+		path                   string
+		setsMarker, isOutdated bool
+	}{
+		{unitPath, true, false},
+		{manualPath, false, true},
+		{unitPath, true, false},
+		{manualPath, true, true},
+		{unitPath, false, true},
+		{unitPath, true, true},
+		{unitPath, true, false},
+	} {
+		marker, err := Open(run.path, pointerPath)
+		if err != nil || marker.IsOutdated() != run.isOutdated {
+			t.Fatalf("run %d: IsOutdated is %t with the error %v, expected %t", index, marker.IsOutdated(), err, run.isOutdated)
+		}
+		if run.setsMarker {
+			if err := marker.SetPosition(Position{Index: 7}); err != nil || marker.IsOutdated() {
+				t.Fatalf("run %d: SetPosition returned %v, and IsOutdated is %t", index, err, marker.IsOutdated())
+			}
+		}
+		marker.Close()
 	}
 }

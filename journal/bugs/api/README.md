@@ -33,3 +33,4 @@
 - [The first `WatchRosters` response omitted remote members of a loading room](watch-omits-members-of-loading-room.md)
 - [`WatchRosters` reported live members as expired, and a silent one as absent](watch-reports-expiries-and-absences.md)
 - [An abandoned write undid a change under another token](write-epoch-misses-later-changes.md)
+- [A token with the algorithm `Ed25519` was refused](oidc-refuses-ed25519.md)

@@ -37,3 +37,5 @@
 - [An offline device rejoins after a disk loss with a short outage](unproven-leases.md)
 - [A panic on the event loop committed its partial write](panic-commits-a-partial-write.md)
 - [A ban was confirmed, and then lost with its only disk](confirmed-ban-is-lost.md)
+- [A power loss after a move left a database that did not open](power-loss-after-a-move.md)
+- [An outdated marker proved an old disk](outdated-marker-proves-an-old-disk.md)

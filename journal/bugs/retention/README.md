@@ -49,3 +49,4 @@
 - [A stay without an end after retention](stay-without-an-end.md)
 - [A stay that no mirror had dated was deleted early or late](unconfirmed-dates-checked-at-arrival.md)
 - [A peer's erasure requests were kept without a bound](unbounded-erasures-of-a-peer.md)
+- [A purge could miss a row in a deep tree](purge-misses-a-row-in-a-deep-tree.md)
