@@ -20,6 +20,7 @@ func (e *Engine) finalizeBatch() {
 	if isRenewing {
 		e.visitDirtyRooms((*rooms.Room).Migrate)
 		e.visitDirtyRooms(e.rooms.KeyRetirer.RetireKeys)
+		e.visitDirtyRooms(rooms.CommitEndedRights)
 		e.commitDueLeaves()
 		e.renewOwnEntries()
 	}

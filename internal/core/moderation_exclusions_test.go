@@ -276,8 +276,8 @@ func TestPushedBanCarriesTheAuthorityOfItsSender(t *testing.T) {
 				f.expectRoster(roomID, abc[1:2], "@u:b", "@u:c")
 				time.Sleep(lockoutDelay)
 				b.rebuildGraph(roomID)
-				if count := b.countExclusions(roomID); count != 1 {
-					t.Errorf("%d exclusions after a rebuild, expected 1", count)
+				if count := b.countExclusions(roomID); count != 2 {
+					t.Errorf("%d exclusions after a rebuild, expected the ban and its binding removal", count)
 				}
 			})
 		})

@@ -314,12 +314,14 @@ func (f *testFederation) revokeKickDuringCatchUp(user string, isUnattached bool)
 		f.expectRoomRemoval(device)
 		return
 	}
-	expected := slices.Sorted(slices.Values([]string{"@owner:a", device.userID}))
-	f.expectRoster(roomID, abc, expected...)
-	if view := device.getView(); view.endReason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || !slices.Equal(view.userIDs, expected) {
-		f.t.Errorf("the device has the end reason %v and the members %v, expected none and %v", view.endReason, view.userIDs, expected)
+	// P3: server c has reported the kick as final. P6: the reason lets the device rejoin.
+	f.expectRoster(roomID, abc, "@owner:a")
+	if reason := device.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		f.t.Errorf("the device has the end reason %v, expected LEASE_EXPIRED", reason)
 	}
-	device.expectValidKey("after the revocation")
+	if count := inspectRoom(b, roomID, func(r *rooms.Room) int { return r.Own.Entries.CountEntries() }); count != 0 {
+		f.t.Errorf("server b has %d live entries, expected none", count)
+	}
 }
 
 func TestEndOfACallCountsNoExpiredMemberOfARevokedServer(t *testing.T) {

@@ -31,15 +31,21 @@ type Grant struct {
 	*pb.CallGrant
 	// datedAt is an upper bound of when it was signed.
 	datedAt elapsed.Time
-	// uncountedAge is the part of its age that the elapsed clock has missed.
-	uncountedAge time.Duration
+	// IsOverdue ends the right early. The owner sets it if a downtime that the elapsed clock has missed may have used up the duration.
+	IsOverdue bool
 	// winCount is the number of kinds for which it is the winner of its origin.
 	winCount int
 }
 
 func (g *Grant) getExpiryTime() elapsed.Time {
-	return g.datedAt.Add(time.Duration(g.DurationMs)*time.Millisecond - g.uncountedAge)
+	return g.datedAt.Add(time.Duration(g.DurationMs) * time.Millisecond)
 }
+
+// GetDate returns an upper bound of when g was signed.
+func (g *Grant) GetDate() elapsed.Time { return g.datedAt }
+
+// HasExpired reports whether the duration of g has ended.
+func (g *Grant) HasExpired(now elapsed.Time) bool { return g.IsOverdue || now >= g.getExpiryTime() }
 
 // IsOld reports whether g can no longer decide a right, other than by lowering a hand.
 func (g *Grant) IsOld(now elapsed.Time) bool { return now.Sub(g.datedAt) >= maxAge }
@@ -168,7 +174,7 @@ func (t *Table) findWinner(kind pb.GrantKind, userID string) (winner *Grant) {
 
 // FindGranted returns the winner if it gives the right and has not expired, and otherwise nil. For a silence, use FindSilence.
 func (t *Table) FindGranted(kind pb.GrantKind, userID string, now elapsed.Time) *Grant {
-	if g := t.findWinner(kind, userID); g != nil && now < g.getExpiryTime() && slices.Contains(g.GrantedKinds, kind) {
+	if g := t.findWinner(kind, userID); g != nil && !g.HasExpired(now) && slices.Contains(g.GrantedKinds, kind) {
 		return g
 	}
 	return nil
@@ -220,14 +226,17 @@ func (t *Table) RemoveOld(now elapsed.Time, oldestLoweredUs int64) (nextExpiryAt
 	return nextExpiryAt
 }
 
-// EstimateGap takes elapsed.Clock.GetGapEnd. A floor from before gapEnd is then at least as old as getWallAge states, so that a
-// downtime which nobody has measured does not extend it.
-func (t *Table) EstimateGap(gapEnd, now elapsed.Time, getWallAge func(event.ID) time.Duration) {
-	for id, g := range t.byID {
-		if g.uncountedAge = 0; g.datedAt < gapEnd && slices.Contains(g.GrantedKinds, pb.GrantKind_GRANT_KIND_FLOOR) {
-			g.uncountedAge = max(getWallAge(id)-now.Sub(g.datedAt), 0)
+// ListFloors returns the winners that give the floor, expired or not.
+func (t *Table) ListFloors() (floors []*Grant) {
+	const kind = pb.GrantKind_GRANT_KIND_FLOOR
+	for _, winners := range t.winnersByOrigin {
+		for userID, g := range winners[kind] {
+			if slices.Contains(g.GrantedKinds, kind) && t.findWinner(kind, userID) == g {
+				floors = append(floors, g)
+			}
 		}
 	}
+	return floors
 }
 
 // TakeRemoved returns the grants that the table has dropped since the previous call.

@@ -90,6 +90,7 @@ func TestRoles(t *testing.T) {
 		kind   pb.GrantKind
 	}
 	policy := &Policy{HasStage: true, SendLevel: 10, Levels: map[string]int64{chair: 100, deputy: 50}, Moderators: map[string]bool{chair: true, deputy: true}}
+	policy.HasLostGrants = func(string, [][]byte) bool { return false }
 	policy.GetLevelAt = func(userID string, _ [][]byte) int64 { return policy.Levels[userID] }
 	for name, test := range map[string]struct {
 		userID   string

@@ -17,14 +17,18 @@ type Policy struct {
 	Moderators map[string]bool
 	// GetLevelAt returns the power level of a user at the control parents of a grant.
 	GetLevelAt func(userID string, parentIDs [][]byte) int64
+	// HasLostGrants reports whether a user was demoted or banned after the control parents of a grant, or concurrently with them.
+	HasLostGrants func(userID string, parentIDs [][]byte) bool
 }
 
 // hasAuthority reports whether the sender of g can still give a right by it.
-func (p *Policy) hasAuthority(g *Grant) bool { return p.Moderators[g.Body.Sender] }
+func (p *Policy) hasAuthority(g *Grant) bool {
+	return p.Moderators[g.Body.Sender] && !p.HasLostGrants(g.Body.Sender, g.Body.ControlParents)
+}
 
 // DeriveStage returns the role and the hand of a membership of userID, whose entry has the hand_raised_at_us handUs.
 //
-// The floor and the lifting of a silence count only while their sender is a moderator. Other revocations and silences outlast their
+// The floor and the lifting of a silence end for good with their sender's demotion or ban. Other revocations and silences outlast their
 // sender's level, so that a demotion gives nobody a right. A floor hides an earlier silence if its giver could lift that. A silenced
 // user has no hand in the queue.
 func (t *Table) DeriveStage(policy *Policy, userID string, handUs int64, now elapsed.Time) (stage roster.Stage) {

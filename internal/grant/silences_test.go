@@ -47,6 +47,7 @@ func TestSilenceDependsOnNoOrderAndSurvivesAReload(t *testing.T) {
 			reloaded.Add(current.Event, elapsed.Epoch, true)
 		}
 		policy := &Policy{HasStage: true, Levels: map[string]int64{}, Moderators: map[string]bool{}}
+		policy.HasLostGrants = func(string, [][]byte) bool { return false }
 		policy.GetLevelAt = func(userID string, _ [][]byte) int64 { return policy.Levels[userID] }
 		for _, userID := range userIDs {
 			policy.Levels[userID] = rapid.SampledFrom([]int64{0, 50, 60}).Draw(t, "level")

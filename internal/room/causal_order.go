@@ -137,12 +137,22 @@ func (g *Graph) isKeptRemoval(index nodeIndex) bool {
 	return !g.isDroppedAtHeads(index)
 }
 
+// maxCachedStatusCount bounds Graph.droppedAtHeads, which is not paged.
+const maxCachedStatusCount = 1024
+
 // isDroppedAtHeads reports whether the resolution of version 3 drops the event at index.
 func (g *Graph) isDroppedAtHeads(index nodeIndex) bool {
+	if isDropped, isCached := g.droppedAtHeads[index]; isCached {
+		return isDropped
+	}
 	state, dropped := g.resolveWithDropped(g.listResolvedHeads())
 	g.sets.release(state)
 	defer g.sets.release(dropped)
-	return g.sets.contains(dropped, index)
+	if g.droppedAtHeads == nil || len(g.droppedAtHeads) >= maxCachedStatusCount {
+		g.droppedAtHeads = make(map[nodeIndex]bool)
+	}
+	g.droppedAtHeads[index] = g.sets.contains(dropped, index)
+	return g.droppedAtHeads[index]
 }
 
 // HasRoomExitAfter reports whether the member event of userID in the resolved state is or replaces a leave, kick or ban that

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"slices"
 	"strings"
 
@@ -113,6 +114,11 @@ type Graph struct {
 	current      stateSet
 	joinedCounts map[string]int
 	removals     removalIndex
+	// acceptedRemovals has the prefixes of each accepted removal, with its nodeIndex as removalDelta.user.
+	acceptedRemovals removalIndex
+	powerEventCount  int
+	// droppedAtHeads caches isDroppedAtHeads until the next event.
+	droppedAtHeads map[nodeIndex]bool
 	// removalSenders has each sender of an accepted event of kindCallRemoval, whether or not that is in the resolved state.
 	removalSenders []keyIndex
 	// isLoading is set during Load, which defers the resolution. needsResolution then means that current is stale.
@@ -140,7 +146,7 @@ type pagedArray interface {
 }
 
 func (g *Graph) listArrays() []pagedArray {
-	arrays := []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks, &g.contents, &g.levelChanges, &g.lineages, &g.removals}
+	arrays := []pagedArray{&g.nodes, &g.nodesByID, &g.parents, &g.keys, &g.keyNames, &g.keysByName, &g.sets.blocks, &g.contents, &g.levelChanges, &g.lineages, &g.removals, &g.acceptedRemovals}
 	for _, origin := range g.origins {
 		if origin.surplus != nil {
 			arrays = append(arrays, &origin.surplus.indexes)
@@ -366,6 +372,13 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	g.replaceHeads(parents, index)
 	g.selectHeads(event.GetServerName(added.sender), index)
 	g.observeAccepted(index, added, len(parents), isVersion3)
+	if g.droppedAtHeads = nil; appended.isPowerEvent() {
+		g.powerEventCount++
+	}
+	if added.kind == kindCallRemoval {
+		g.acceptedRemovals.addCounts(keyIndex(index), g.readRemovedPrefixes(index), +1)
+		g.acceptedRemovals.compactRuns(math.MaxUint32, g.countStep)
+	}
 }
 
 // linkNode makes an accepted event the latest of its key, and maintains node.isIsolatedJoin.

@@ -20,7 +20,7 @@ type removalDelta struct {
 }
 
 func (d *removalDelta) compareTarget(other *removalDelta) int {
-	return cmp.Or(cmp.Compare(d.user, other.user), cmp.Compare(d.prefix, other.prefix))
+	return cmp.Or(cmp.Compare(d.prefix, other.prefix), cmp.Compare(d.user, other.user))
 }
 
 // removalRun is sorted by target, and has each target at most once.
@@ -47,6 +47,17 @@ func (x *removalIndex) contains(user keyIndex, prefix uint64) bool {
 		}
 	}
 	return total.delta > 0
+}
+
+// listUsers returns the user of each target with prefix. The index must have only positive deltas.
+func (x *removalIndex) listUsers(prefix uint64) (users []keyIndex) {
+	for _, run := range x.runs {
+		first := sort.Search(int(run.Len()), func(i int) bool { return run.At(uint32(i)).prefix >= prefix })
+		for i := uint32(first); i < run.Len() && run.At(i).prefix == prefix; i++ {
+			users = append(users, run.At(i).user)
+		}
+	}
+	return users
 }
 
 // addCounts adds delta to the count of each distinct prefix. It reorders prefixes, and may evict pages from the

@@ -132,7 +132,7 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 		changes.addChange(change, len(changes.elements) >= maxChangeCount && (isLocalInvite(g, previous) || isLocalInvite(g, current)))
 	})
 	g.sets.release(g.current)
-	g.current = state
+	g.current, g.droppedAtHeads = state, nil
 	return changes.elements
 }
 

@@ -127,7 +127,7 @@ func (o *Origin) HasExcludedEntry() bool {
 
 // WasExcluded reports whether the entry has been hidden since the room's state excluded it.
 func (e *Entry) WasExcluded() bool {
-	return !e.isShown && e.hiddenReason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && e.hiddenReason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+	return !e.isShown && (e.ExcludedAt != 0 || e.hiddenReason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && e.hiddenReason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
 }
 
 // CountEntries returns the number of live entries.

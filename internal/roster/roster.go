@@ -30,8 +30,6 @@ type Entry struct {
 	Stage Stage
 	// ExcludedAt is zero, or since when the ExclusionRule has deferred an exclusion. That rule sets it, and an admission clears it.
 	ExcludedAt clock.Time
-	// Closing is nil, or an event that has closed the call to the entry's user since the join. The owner of the ExclusionRule sets it.
-	Closing *pb.Event
 
 	isShown bool
 	// isPublished is set from the Change that added the entry to the Change that removed it.
@@ -54,6 +52,17 @@ type Entry struct {
 	forwardedAt clock.Time
 	// lapsedAt is the last Origin.HideLapsed that named the entry.
 	lapsedAt clock.Time
+}
+
+// ListJoinParents returns the control parents of the entry's join, or nil unless its home server accepts binding removals.
+func (e *Entry) ListJoinParents() [][]byte {
+	switch {
+	case !e.Content.AcceptsBindingRemovals:
+		return nil
+	case e.Content.Revision == 0:
+		return e.ControlParents
+	}
+	return e.Content.JoinParents
 }
 
 // IsShown reports whether the entry is in the roster.
@@ -145,7 +154,7 @@ func (r *Roster) ListPublished() iter.Seq[*Entry] {
 // HideExcluded applies the exclusion rule and IsSuspect to the shown entries, after the room's state changed.
 func (r *Roster) HideExcluded() {
 	for entry := range r.ListEntries() {
-		if reason := r.getExclusion(entry); entry.isShown && reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+		if reason := r.getExclusion(entry); (entry.isShown || entry.isPublished) && reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 			entry.Origin.hide(entry, reason)
 		}
 		r.updateSuspicion(entry)

@@ -61,19 +61,15 @@ func (g GuestRows) ListDecisions(user UserHash) ([]*pb.DecisionRecord, error) {
 	return listMessages(g.Store, append([]byte{prefixKnockDecision}, user[:]...), &pb.DecisionRecord{})
 }
 
-// DeleteExpired reads up to rowCount rows from cursor on, which is nil at first. It deletes the links that expired before
-// linksBeforeMs and the decisions that expired before decisionsBeforeMs, and returns the next cursor, or nil after the last row.
-func (g GuestRows) DeleteExpired(getBatch func() *Batch, cursor []byte, rowCount int, linksBeforeMs, decisionsBeforeMs int64) (next []byte, err error) {
+// DeleteExpired reads up to rowCount rows from cursor on, which is nil at first. It deletes the links and the decisions for which
+// isExpired holds, and returns the next cursor, or nil after the last row.
+func (g GuestRows) DeleteExpired(getBatch func() *Batch, cursor []byte, rowCount int, isExpired func(proto.Message) bool) (next []byte, err error) {
 	if cursor == nil {
 		cursor = []byte{prefixGuestLink}
 	}
-	var record interface {
-		proto.Message
-		GetExpiresAtMs() int64
-	} = &pb.DecisionRecord{}
-	beforeMs := decisionsBeforeMs
+	var record proto.Message = &pb.DecisionRecord{}
 	if cursor[0] == prefixGuestLink {
-		record, beforeMs, next = &pb.GuestLinkRecord{}, linksBeforeMs, []byte{prefixKnockDecision}
+		record, next = &pb.GuestLinkRecord{}, []byte{prefixKnockDecision}
 	}
 	var expiredKeys [][]byte
 	err = g.Store.scanRows(cursor[:1], cursor, func(key, value []byte) (bool, error) {
@@ -82,7 +78,7 @@ func (g GuestRows) DeleteExpired(getBatch func() *Batch, cursor []byte, rowCount
 			return false, nil
 		}
 		err := proto.Unmarshal(value, record)
-		if err == nil && record.GetExpiresAtMs() < beforeMs {
+		if err == nil && isExpired(record) {
 			expiredKeys = append(expiredKeys, bytes.Clone(key))
 		}
 		return true, err

@@ -349,7 +349,7 @@ func TestLostParentsDelayABanByTwoSecondsButNotItsLockout(t *testing.T) {
 		observer := f.startDevice(deviceOptions{server: serverC, id: "c", filterFrame: func(frame *pb.ServerFrame) bool {
 			for _, message := range frame.Messages {
 				for _, removal := range message.GetDelta().GetRemovals() {
-					if removal.Reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
+					if removal.Reason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED && removal.ArrivedAtUs != 0 { // P3: the lost parents may admit the user again.
 						appendLocked(&mutex, &removalAges, time.Duration(frame.GetStamp().GetSentAtUs()-removal.ArrivedAtUs)*time.Microsecond)
 					}
 				}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -210,4 +211,17 @@ func (f guestFixture) countControlEvents() (eventCount int) {
 		}
 	}
 	return eventCount
+}
+
+// skipTime sets the wall clock of server to offset, across a downtime that nobody measures. Only then does a lifetime follow that clock.
+func (f *fixture) skipTime(server int, offset time.Duration) {
+	f.Helper()
+	for _, s := range f.Servers {
+		s.CutPower()
+	}
+	f.requireNoError(f.Servers[server].SetClockOffset(offset))
+	for _, s := range f.Servers {
+		f.requireNoError(s.Start())
+	}
+	time.Sleep(2 * limits.ConvergenceTimeout)
 }

@@ -278,7 +278,8 @@ func TestModerationVoidsAnAdmission(t *testing.T) {
 			return err
 		},
 		"expiry": func(f guestFixture, _ *knocker) error {
-			return f.Servers[serverB].SetClockOffset(limits.AdmissionLifetime)
+			f.skipTime(serverB, limits.AdmissionLifetime)
+			return nil
 		},
 	}
 	t.Parallel()
@@ -331,8 +332,8 @@ func TestBannedGuestWhoRedeemsAgainWaits(t *testing.T) {
 		f.requireNoError(err)
 		f.admit(clerk, again.knock())
 		f.waitUntil(2*time.Second, f.verifyCall(a, c, again.enter()))
-		if count := f.countControlEvents(); count != eventCount+3 {
-			f.Errorf("the room has %d control events, expected the %d from before, two bans and one unban", count, eventCount)
+		if count := f.countControlEvents(); count != eventCount+4 {
+			f.Errorf("the room has %d control events, expected the %d from before, two bans, the binding removal of the first and one unban", count, eventCount)
 		}
 
 		// A kicked account could enter a public room as a member.
@@ -535,6 +536,9 @@ func TestExpiredLinksAndDecisionsAreDeleted(t *testing.T) {
 		time.Sleep(11 * time.Minute)
 		requireStored(2, len(guests))
 		f.requireNoError(f.Servers[serverA].SetClockOffset(time.Hour + limits.GuestTokenLifetime))
+		time.Sleep(11 * time.Minute)
+		requireStored(2, len(guests)) // A wrong wall clock alone deletes nothing.
+		f.skipTime(serverA, time.Hour+limits.GuestTokenLifetime)
 		time.Sleep(11 * time.Minute)
 		requireStored(1, 0)
 	})

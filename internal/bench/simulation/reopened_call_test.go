@@ -117,3 +117,85 @@ func TestClosingThatTheHomeServerDoesNotApplyHidesNoMemberForGood(t *testing.T) 
 		}
 	})
 }
+
+// P3: the join follows both events. Its home server gets them at once, and the observer's server gets them apart.
+func TestLateClosingEndsNoLaterJoinerOnAThirdServer(t *testing.T) {
+	const serverD = 3
+	simulateRoom(t, 4, func(f *fixture) {
+		_, err := f.newRoomClient(serverB, "member").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
+		f.requireNoError(err)
+		chair, observer, opener := f.join(serverA, creatorName), f.join(serverC, "observer"), f.join(serverD, "opener")
+		f.setLevel(observer, 50)
+		f.setLevel(opener, 50)
+		time.Sleep(limits.GracePeriod)
+		for _, server := range []int{serverB, serverC} {
+			f.Network.Cut(f.Servers[server].Name, f.Servers[serverA].Name)
+			f.Network.Cut(f.Servers[server].Name, f.Servers[serverD].Name)
+		}
+		f.setSetting("join_call_level", "50")
+		time.Sleep(time.Second)
+		f.cutServer(serverA)
+		_, err = f.newRoomClient(serverD, "opener").SetRoomSetting(f.Context(), &pb.SetRoomSettingRequest{RoomId: f.roomID, Name: "join_call_level"})
+		f.requireNoError(err)
+		time.Sleep(limits.ConvergenceTimeout)
+		member := f.join(serverB, "member")
+		time.Sleep(time.Second)
+		f.cutServer(serverB)
+		f.Network.Heal(f.Servers[serverC].Name, f.Servers[serverA].Name)
+		time.Sleep(5 * time.Second)
+		f.Network.Heal(f.Servers[serverC].Name, f.Servers[serverD].Name)
+		f.Network.Heal(f.Servers[serverA].Name, f.Servers[serverD].Name)
+		time.Sleep(5 * time.Second)
+		f.Network.HealAll()
+		time.Sleep(2 * limits.ConvergenceTimeout)
+		f.requireNoError(observer.verifyEndIsFinal("member"))
+		f.requireNoError(f.verifyCall(chair, observer, opener, member)())
+		f.requireSameMembership(member)
+	})
+}
+
+// P3: the observer's server restarts between the closing and the member's leave.
+func TestRestartReturnsNoMemberOfAClosedCall(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		chair, _ := f.join(serverA, creatorName), f.join(serverB, "member")
+		time.Sleep(limits.GracePeriod)
+		f.cutServer(serverB)
+		f.setSetting("join_call_level", "50")
+		time.Sleep(time.Second)
+		f.setSetting("join_call_level", "")
+		f.restartServer(serverA, nil)
+		time.Sleep(limits.ConvergenceTimeout)
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		f.requireNoError(chair.verifyEndIsFinal("member"))
+		f.requireNoError(f.verifyCall(chair)())
+	})
+}
+
+// P3: the member's server learns of an exclusion by join_call_level only together with the promotion that reverses it.
+func TestPromotionReturnsNoEndedMember(t *testing.T) {
+	for _, exclusion := range []string{"demotion", "closing"} {
+		t.Run(exclusion, func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				chair, member := f.join(serverA, creatorName), f.join(serverB, "member")
+				if exclusion == "demotion" {
+					f.setLevel(member, 50)
+					f.setSetting("join_call_level", "50")
+				}
+				time.Sleep(limits.GracePeriod)
+				f.cutServer(serverB)
+				if exclusion == "demotion" {
+					f.setLevel(member, 0)
+				} else {
+					f.setSetting("join_call_level", "50")
+				}
+				time.Sleep(time.Second)
+				f.setLevel(member, 50)
+				time.Sleep(time.Second)
+				f.Network.HealAll()
+				time.Sleep(limits.ConvergenceTimeout)
+				f.requireNoError(chair.verifyEndIsFinal("member"))
+			})
+		})
+	}
+}

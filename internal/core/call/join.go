@@ -67,6 +67,8 @@ func (j *Join) newEntry() *pb.CallEntry {
 		Kind:              j.session.profile.Kind,
 		LeaseDelayMs:      uint32(limits.LeaseDelay.Milliseconds()),
 		TtlMs:             uint32(limits.EntryTTL.Milliseconds()),
+
+		AcceptsBindingRemovals: true,
 	}
 }
 

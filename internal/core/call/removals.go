@@ -102,11 +102,6 @@ func (m *Machine) markDelayedMemberships(r *Room, settled *pb.PendingRemoval) {
 	}
 }
 
-// IsRequestedAfter reports whether the device of a live membership is known to have asked to join after at.
-func IsRequestedAfter(m *Machine, id event.MembershipID, at elapsed.Time) bool {
-	return m.memberships[id].requestTime.Earliest > at
-}
-
 // ListRemovalMarkers returns the prefixes that end a new CallRemoval of deviceID, or for "" of all devices of userID. A device whose
 // lease has expired is in no roster, so the last one names the target. The others count the removals of all devices, so that a
 // proof alone shows a new one.

@@ -229,7 +229,7 @@ func (m *Machine) handleUpdate(s *session, requestID uint32, update *pb.Update) 
 	}
 	content := proto.CloneOf(entry.Content)
 	content.IsSender, content.ApplicationData, content.HandRaisedAtUs = update.IsSender, update.ApplicationData, handUs
-	content.Revision++
+	content.Revision, content.JoinParents = content.Revision+1, entry.ListJoinParents()
 	body := &pb.Event{Sender: s.userID, ControlParents: entry.ControlParents, Content: &pb.Event_CallEntry{CallEntry: content}}
 	m.addEffect(&Commit{Room: s.membership.room, Body: body, session: s, requestID: requestID})
 	return nil

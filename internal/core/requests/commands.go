@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -78,6 +79,8 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, fin
 		if err != nil {
 			return nil, err
 		}
+		removals := rooms.RemovalWriter{Room: r.Room}
+		defer removals.CommitRemovals(userID)
 		err = change(r, func(body *pb.Event, err error) error {
 			if err != nil {
 				// While the room's state is being resolved, err may be based on a stale state. The busy error
@@ -93,6 +96,7 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, fin
 			if err := r.joinBeforeEvent(body); err != nil {
 				return r.checkRefusal(err)
 			}
+			removals.ObserveEvent(body)
 			if committed, err = r.commitModeratorEvent(body); apierror.IsFinal(err) {
 				return r.checkRefusal(err)
 			}

@@ -48,9 +48,9 @@ func (q *GuestRequests) CreateLink(ctx context.Context, userID string, request *
 	}
 	table := q.service.rooms
 	receipt, err := q.service.commitControls(ctx, request.RoomId, userID, q.findModeratedRoom, func(r *Room, commit func(*pb.Event, error) error) error {
-		now, links := table.Clock.WallTime(), table.GuestRecords.ListLinks(r.ID)
+		links := table.GuestRecords.ListLinks(r.ID)
 		isUnusable := func(stored *pb.GuestLinkRecord) bool {
-			return stored.IsRevoked || stored.ExpiresAtMs <= now.UnixMilli()
+			return stored.IsRevoked || table.GuestRecords.HasLinkExpired(stored)
 		}
 		if storedCount := len(links); len(slices.DeleteFunc(links, isUnusable)) >= limits.MaxGuestLinkCount || storedCount >= maxStoredLinkCount {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has reached its limit of %d usable guest links on this server, or of %d with those that have ended within a day", r.ID, limits.MaxGuestLinkCount, maxStoredLinkCount)
@@ -61,10 +61,7 @@ func (q *GuestRequests) CreateLink(ctx context.Context, userID string, request *
 		if _, err := r.inviteServerUser(table.ServerName, commit); err != nil {
 			return err
 		}
-		link = &pb.GuestLinkRecord{
-			RoomId: r.ID, LinkId: event.GenerateGuestLinkID(), CreatorId: userID, ExpiresAtMs: now.Add(lifetime).UnixMilli(), MaxUses: request.MaxUses,
-			LockId: r.Admissions.GetGate().GetLockID(),
-		}
+		link = r.Admissions.NewLink(userID, lifetime, request.MaxUses)
 		table.GuestRecords.CommitLink(proto.CloneOf(link))
 		return nil
 	})
@@ -74,7 +71,7 @@ func (q *GuestRequests) CreateLink(ctx context.Context, userID string, request *
 // maxStoredLinkCount bounds what ListLinks reads in one iteration.
 const maxStoredLinkCount = 16 * limits.MaxGuestLinkCount
 
-// ListLinks returns the links of a room by their expiry. One whose creator is no longer a moderator is listed as revoked.
+// ListLinks returns the links of a room by their expiry. One whose creator has ceased to be a moderator is listed as revoked.
 func (q *GuestRequests) ListLinks(ctx context.Context, roomID, userID string) (links []*pb.GuestLinkRecord, err error) {
 	err = q.service.host.Read(ctx, func() error {
 		r, err := q.findModeratedRoom(roomID, userID)
@@ -83,7 +80,7 @@ func (q *GuestRequests) ListLinks(ctx context.Context, roomID, userID string) (l
 		}
 		links = q.service.rooms.GuestRecords.ListLinks(roomID)
 		for _, link := range links {
-			link.IsRevoked = link.IsRevoked || !r.Admissions.HasAuthority(link.CreatorId)
+			link.IsRevoked = link.IsRevoked || r.Admissions.HasLinkLostAuthority(link)
 		}
 		return nil
 	})

@@ -75,7 +75,8 @@ func (r *redemption) countUse() error {
 	isUsedUp := r.isLimited && link.UseCount >= link.MaxUses
 	// The link of a valid secret is deleted only after it has ended.
 	switch err := room.Admissions.CheckLink(link); {
-	case link == nil || !link.IsRevoked && table.Clock.WallTime().UnixMilli() >= link.ExpiresAtMs:
+	case link == nil || !link.IsRevoked && table.GuestRecords.HasLinkExpired(link):
+		table.GuestRecords.CommitExpiry(link)
 		return rooms.NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_EXPIRED, "guest link %s of room %s has expired", r.linkID, r.roomID)
 	case err != nil:
 		return cmp.Or(room.CheckRequest(roomsync.RefuseJoin), err)

@@ -152,7 +152,7 @@ func (r *Room) listCallUsers(yield func(string) bool) {
 // countAdmittedEntries counts the selected entries that no ban, kick or removal excludes, and that are shown or can return.
 func (r *Room) countAdmittedEntries(isSelected func(*roster.Entry) bool) (entryCount int) {
 	for entry := range r.Roster.ListEntries() {
-		if isSelected(entry) && r.GetExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && (entry.IsListed() || !r.IsRevoked(event.GetServerName(entry.UserID))) {
+		if isSelected(entry) && r.GetExclusion(entry) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && entry.ExcludedAt == 0 && (entry.IsListed() || !r.IsRevoked(event.GetServerName(entry.UserID))) {
 			entryCount++
 		}
 	}

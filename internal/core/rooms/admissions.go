@@ -22,6 +22,8 @@ type Admissions struct {
 	room *Room
 	// verified caches the checks of other servers' signatures. It may have memberships that have left.
 	verified map[event.MembershipID]verifiedAdmission
+	// hasReviewedLinks is cleared by each change that can end a link.
+	hasReviewedLinks bool
 }
 
 type verifiedAdmission struct {
@@ -138,17 +140,25 @@ func (a *Admissions) findUsable(userID string) *pb.Admission {
 	}
 	// Without the moderator's heads, a removal may precede the admission.
 	state, marker := r.GetState(), admission.ComputeDeviceKey(r.ID, userID, "").GetPrefix()
-	if parents := decision.ControlParents; state.HasAllEvents(parents) && (state.HasCallEndAfter(parents) || state.HasUserRemovalAfter(userID, []uint64{marker}, nil, parents)) {
+	if parents := decision.ControlParents; state.HasAllEvents(parents) &&
+		(state.HasCallEndAfter(parents) || state.HasUserRemovalAfter(userID, []uint64{marker}, nil, parents) || a.hasEnded(userID, decision)) {
 		return nil
 	}
 	return decision.Admission
+}
+
+// hasEnded reports whether a setting, an exit or a demotion has excluded userID since its admission, even if that was reversed.
+func (a *Admissions) hasEnded(userID string, decision *pb.DecisionRecord) bool {
+	endings := roomgraph.Endings{Graph: a.room.GetState(), ParentIDs: decision.ControlParents}
+	return a.IsGuest(userID) && endings.HasGuestRefusal() || endings.HasClosing(userID) || endings.HasExit(roomgraph.GetServerUserID(userID)) ||
+		decision.Admission.LockId != nil && endings.HasLostAuthorityBehindLock(decision.Admission.ModeratorId)
 }
 
 // precedesLiftedBan keeps an unban from returning a guest's admission. The guest cannot knock before this server has the unban.
 func (a *Admissions) precedesLiftedBan(userID string, decision *pb.DecisionRecord) bool {
 	stage := &a.room.Stage
 	age, isFound := stage.loadGrants().FindAge(pb.GrantKind_GRANT_KIND_GUEST_BAN, userID, stage.getTime())
-	return isFound && decision.DecidedAtMs < a.room.table.Clock.WallTime().Add(-age).UnixMilli() ||
+	return isFound && a.room.table.GuestRecords.getDecisionAge(decision) > age ||
 		!a.room.Attendees.getAttendance().FollowsGuestBan(userID, decision.ControlParents)
 }
 
@@ -187,8 +197,8 @@ func (a *Admissions) CheckLink(link *pb.GuestLinkRecord) error {
 		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_REVOKED, "room %s no longer has the guest link", r.ID)
 	case link.IsRevoked:
 		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_REVOKED, "guest link %s of room %s was revoked", link.LinkId, r.ID)
-	case !a.HasAuthority(link.CreatorId):
-		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_REVOKED, "the creator of guest link %s is no longer a moderator of room %s", link.LinkId, r.ID)
+	case a.HasLinkLostAuthority(link):
+		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_REVOKED, "the creator of guest link %s has ceased to be a moderator of room %s", link.LinkId, r.ID)
 	case !gate.KnockWhenLocked && !gate.IsPassedBy(link.LockId):
 		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_NOT_INVITED, "room %s was locked after guest link %s was created", r.ID, link.LinkId)
 	}
@@ -264,13 +274,9 @@ func (t *Table) CheckEntry(roomID, userID string, request roomsync.Request, fini
 	})
 }
 
-// CheckRefusal fails if a moderator has recently refused the knock of the local user userID. A refusal with more than its
-// lifetime left predates a backward step of the wall clock, and is stored again with the present time.
+// CheckRefusal fails if a moderator has recently refused the knock of the local user userID.
 func (g *GuestRecords) CheckRefusal(roomID, userID string) error {
 	if decision := g.FindDecision(roomID, userID); decision != nil && decision.Admission == nil {
-		if decision.ExpiresAtMs > g.getWallTimeMs()+limits.KnockRefusalLifetime.Milliseconds() {
-			g.CommitDecisions(roomID, nil, &pb.KnockDecision{UserId: userID})
-		}
 		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_KNOCK_REFUSED, "a moderator of room %s has refused the knock of user %s, who may knock again %v after that", roomID, userID, limits.KnockRefusalLifetime)
 	}
 	return nil

@@ -253,7 +253,6 @@ func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, so
 		r.Stage.applyGrant(applied)
 	default:
 		r.table.Calls.ObserveControlEvent(r.Call, applied, r.dateRemoval(applied, source))
-		r.Stage.closings.observeEvent(applied)
 		r.addControlEvent(applied, source)
 	}
 }

@@ -1,6 +1,20 @@
 package rooms
 
-import pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+import (
+	"cmp"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/grant"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Invariant (P9): the server that has signed a floor revokes it when it ends. So it also ends on a server whose elapsed clock has missed
+// a downtime, and all servers that hear the signer agree whatever their wall clocks read. See journal/decisions/roster/ended-rights.md.
+
+// maxWallClockDrift is how far the wall clock can fall behind the elapsed clock during a floor without having been set back.
+const maxWallClockDrift = 5 * time.Second
 
 // HasAnyFloor reports whether some user has the floor, in the call or not.
 func (s *Stage) HasAnyFloor() bool {
@@ -10,4 +24,64 @@ func (s *Stage) HasAnyFloor() bool {
 		}
 	}
 	return false
+}
+
+// markOverdueFloors sets grant.Grant.IsOverdue, and reports whether it has changed for a floor.
+func (s *Stage) markOverdueFloors() (hasChanged bool) {
+	if s.grants == nil {
+		return false
+	}
+	for _, floor := range s.grants.ListFloors() {
+		if isOverdue := s.isOverdue(floor); isOverdue != floor.IsOverdue {
+			floor.IsOverdue, s.isStale, hasChanged = isOverdue, true, true
+		}
+	}
+	return hasChanged
+}
+
+// isOverdue estimates a downtime that no peer has measured, from two readings of this server's own wall clock.
+func (s *Stage) isOverdue(floor *grant.Grant) bool {
+	r, t := s.room, s.room.table
+	if floor.GetDate() > t.ElapsedClock.GetGapEnd() {
+		return false
+	}
+	wallTime, duration := t.Clock.WallTime(), time.Duration(floor.DurationMs)*time.Millisecond
+	if floor.Stream.Origin == t.ServerName {
+		wallAge := wallTime.Sub(time.UnixMilli(floor.Body.CreatedAtMs))
+		wasSetBack := wallAge < s.getTime().Sub(floor.GetDate())-maxWallClockDrift
+		return wallAge >= duration || wasSetBack && duration < limits.MaxGrantDuration
+	}
+	signer := r.FindOrigin(floor.Stream.Origin)
+	isSignerHeard := signer != nil && signer.IsParticipant && !runsRelease04(r, signer.Peer.Name) &&
+		signer.Entries.GetConfirmedAt() != 0 && t.Now.Sub(signer.Entries.GetConfirmedAt()) <= limits.RosterFreshness
+	return !isSignerHeard && wallTime.Sub(cmp.Or(s.wallDates[floor.ID], wallTime)) >= duration
+}
+
+// revokeEndedFloors revokes this server's floors that have expired, or whose giver was demoted or banned. The stamp of each revocation
+// follows that of its floor immediately, so it ends no later floor.
+func (s *Stage) revokeEndedFloors() {
+	r := s.room
+	if s.grants == nil || !r.Own.IsParticipant {
+		return
+	}
+	s.markOverdueFloors()
+	for _, floor := range s.grants.ListFloors() {
+		senderID, parentIDs := floor.Body.Sender, floor.Body.ControlParents
+		if floor.Stream.Origin != r.table.ServerName || floor.StampUs == event.MaxStampUs ||
+			!floor.HasExpired(s.getTime()) && (!r.GetState().HasAllEvents(parentIDs) || r.Control.IsBusy() || !s.hasLostGrants(senderID, parentIDs)) {
+			continue
+		}
+		revocation := &pb.CallGrant{
+			StampUs: floor.StampUs + 1, DurationMs: uint32(limits.MaxGrantDuration.Milliseconds()), UserId: floor.UserId, RevokedKinds: []pb.GrantKind{pb.GrantKind_GRANT_KIND_FLOOR},
+		}
+		if _, err := r.CommitEvent(&pb.Event{Sender: senderID, Content: &pb.Event_CallGrant{CallGrant: revocation}}); err != nil {
+			r.table.Logger.Debug("an ended floor was not revoked", "room", r.ID, "error", err)
+		}
+	}
+}
+
+// CommitEndedRights is part of the finalisation of a dirty room, before its renewal. It stores the end of each floor and link that has ended.
+func CommitEndedRights(r *Room) {
+	r.Stage.revokeEndedFloors()
+	r.Admissions.reviewLinks()
 }

@@ -44,7 +44,11 @@ func (r *Room) ApplyGraphUpdate() {
 		r.Control.StartRebuild()
 	}
 	update := r.Control.TakeUpdate()
-	r.Stage.observeUpdate(update.Changes, update.IsRebuilt, len(update.AttachedIDs) > 0)
+	hasPowerEvent := r.powerEventCount != roomgraph.GetPowerEventCount(r.GetState()) && !r.Control.IsBusy()
+	if hasPowerEvent {
+		r.powerEventCount = roomgraph.GetPowerEventCount(r.GetState())
+	}
+	r.Stage.observeUpdate(update.Changes, update.IsRebuilt || hasPowerEvent, len(update.AttachedIDs) > 0)
 	for _, write := range update.Writes {
 		write(r.table.GetWrites())
 	}
@@ -56,10 +60,9 @@ func (r *Room) ApplyGraphUpdate() {
 		r.table.Listings.WriteListing(r)
 		r.Call.HasPublishedState = false
 	}
-	r.applyStateChanges(update.Changes)
-	r.Stage.closings.markEntries(r)
+	r.applyStateChanges(update.Changes, hasPowerEvent)
 	r.table.attachments.observeAttached(r, update.AttachedIDs)
-	if len(update.Changes) > 0 || update.IsRelayDue {
+	if len(update.Changes) > 0 || hasPowerEvent || update.IsRelayDue {
 		r.MarkDirty()
 	}
 	if r.Control.HasWork() {
@@ -76,12 +79,16 @@ func (r *Room) resetParticipants() {
 	}
 }
 
-// applyStateChanges updates the participants and the roster from the resolved state.
-func (r *Room) applyStateChanges(changes []roomgraph.Change) {
-	wasParticipant, mayExclude, mayAdmitAny := r.Own.IsParticipant, false, false
+// applyStateChanges updates the participants and the roster from the resolved state. mayExclude is set after an event that can bind
+// a membership although it has changed nothing.
+func (r *Room) applyStateChanges(changes []roomgraph.Change, mayExclude bool) {
+	wasParticipant, mayAdmitAny := r.Own.IsParticipant, false
 	for _, change := range changes {
 		if change.Type == roomgraph.TypeCallRemoval || r.GetState().GetVersion() >= event.RoomVersion4 && affectsEntries(change) {
 			mayExclude, mayAdmitAny = true, true
+		}
+		if change.Type == roomgraph.TypePowerLevels || change.Type == roomgraph.TypeMember && r.GetState().WasModerator(change.UserID) {
+			r.Admissions.hasReviewedLinks = false
 		}
 		if change.Type != roomgraph.TypeMember && change.Type != roomgraph.TypeCallRemoval {
 			r.Call.HasPublishedState = false

@@ -62,7 +62,7 @@ func (g *GuestRecords) CommitLink(link *pb.GuestLinkRecord) {
 // FindDecision returns the decision on the last knock of the local user userID, or nil if there is none or it has expired.
 func (g *GuestRecords) FindDecision(roomID, userID string) *pb.DecisionRecord {
 	userHash := store.HashUserID(userID)
-	if stored := g.readDecision(userHash[:], roomID); g.getWallTimeMs() < stored.GetExpiresAtMs() {
+	if stored := g.readDecision(userHash[:], roomID); stored != nil && !g.hasDecisionExpired(stored) {
 		return stored
 	}
 	return nil
@@ -76,10 +76,10 @@ func (g *GuestRecords) readDecision(userHash []byte, roomID string) *pb.Decision
 
 // CommitDecisions stores decisions for local users. controlParents are the heads of the moderator's server.
 func (g *GuestRecords) CommitDecisions(roomID string, controlParents [][]byte, decisions ...*pb.KnockDecision) {
-	nowMs := g.getWallTimeMs()
+	nowMs, reading := g.getWallTimeMs(), g.readElapsedClock()
 	for _, decision := range decisions {
 		userHash := store.HashUserID(decision.UserId)
-		added := &pb.DecisionRecord{UserHash: userHash[:], RoomId: roomID, ExpiresAtMs: nowMs + limits.KnockRefusalLifetime.Milliseconds()}
+		added := &pb.DecisionRecord{UserHash: userHash[:], RoomId: roomID, DecidedElapsedUs: reading, ExpiresAtMs: nowMs + limits.KnockRefusalLifetime.Milliseconds()}
 		added.DecidedAtMs = max(nowMs, g.readDecision(userHash[:], roomID).GetDecidedAtMs()+1, g.table.Erasures.FindOwn(decision.UserId).GetBeforeMs())
 		if decision.Admission != nil {
 			added.Admission, added.ControlParents, added.ExpiresAtMs = decision.Admission, controlParents, nowMs+limits.AdmissionLifetime.Milliseconds()
@@ -117,6 +117,12 @@ func (g *GuestRecords) replayRecord(record *pb.LogRecord) {
 				link.MinUseCount = max(link.MinUseCount, stored.UseCount)
 			}
 			link.UseCount, link.IsRevoked, link.ExpiresAtMs = max(link.UseCount, link.MinUseCount), link.IsRevoked || stored.IsRevoked, min(link.ExpiresAtMs, stored.ExpiresAtMs)
+			if stored.CreatedElapsedUs != 0 && (link.CreatedElapsedUs == 0 || stored.LifetimeMs <= link.LifetimeMs) {
+				link.CreatedElapsedUs, link.LifetimeMs = stored.CreatedElapsedUs, stored.LifetimeMs
+			}
+			if len(stored.ControlParents) > 0 {
+				link.ControlParents = stored.ControlParents
+			}
 		}
 		g.table.GetWrites().PutGuestLink(link)
 		g.table.ApplyWrites()
@@ -136,7 +142,6 @@ func (g *GuestRecords) replayRecord(record *pb.LogRecord) {
 	}
 }
 
-// sweepExpired keeps a link while the tokens of its guests last.
 func (g *GuestRecords) sweepExpired() {
 	t := g.table
 	if g.nextSweepAt == 0 {
@@ -145,7 +150,7 @@ func (g *GuestRecords) sweepExpired() {
 	if t.Now < g.nextSweepAt || !t.Recovery.IsServing() {
 		return
 	}
-	next, err := g.getRows().DeleteExpired(t.GetWrites, g.sweepCursor, guestSweepRowCount, g.getWallTimeMs()-limits.GuestTokenLifetime.Milliseconds(), g.getWallTimeMs())
+	next, err := g.getRows().DeleteExpired(t.GetWrites, g.sweepCursor, guestSweepRowCount, g.isObsolete)
 	t.CheckStore(err)
 	t.ApplyWrites()
 	if g.sweepCursor = next; next == nil {

@@ -6,12 +6,10 @@ import (
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // IdleTimeout is how long a room with an empty call stays in memory after its last use.
@@ -33,7 +31,10 @@ type Room struct {
 	Attendees  Attendees
 	Admissions Admissions
 	Stage      Stage
-	parentWait parentWait
+	// undecidedExclusions has the entries of other servers that await their leaves.
+	undecidedExclusions exclusionWait
+	// powerEventCount is that of the graph at its last update.
+	powerEventCount int
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
 	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
@@ -59,36 +60,6 @@ func (r *Room) EnsureOrigin(serverName string) *replication.Origin {
 
 // MarkDirty has the open batch publish and replicate the room.
 func (r *Room) MarkDirty() { r.table.Replication.MarkDirty(r.Room) }
-
-// GetExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
-// its peers no longer tell it of leaves. Their members have not left, so that reason is not final.
-func (r *Room) GetExclusion(entry *roster.Entry) pb.LeaveReason {
-	if event.IsServerUserID(entry.UserID) && r.GetState().GetVersion() >= event.RoomVersion4 {
-		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM // It stays joined after a lock, and is in no member list.
-	}
-	if r.Admissions.FindBan(entry.UserID) != nil {
-		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
-	}
-	if !r.Admissions.isEntryInRoom(entry) {
-		if r.Backlog.deferDroppedJoin(entry) || r.parentWait.deferExclusion(r, entry) {
-			return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
-		}
-		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
-	}
-	reason := r.Control.GetExclusion(entry.UserID, entry.ID)
-	switch {
-	case reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && r.parentWait.deferExclusion(r, entry):
-		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
-	case reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
-	case !r.Own.IsParticipant:
-		return pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
-	case entry.Origin == r.Own.Entries && r.GetSettings().HasUnsupportedSetting():
-		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The device rejoins, and the refusal names the setting.
-	default:
-		return r.Stage.getExclusion(entry)
-	}
-	return reason
-}
 
 // IsCreated reports whether the server has the room's create event.
 func (r *Room) IsCreated() bool { return r.GetState().GetCreator() != "" }

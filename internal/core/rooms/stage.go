@@ -35,10 +35,8 @@ type Stage struct {
 	awaitsParents bool
 	// nextExpiryAt is zero if no grant will expire.
 	nextExpiryAt elapsed.Time
-	// wallDates has the grants that loadGrants has read, and gapEnd is what estimateGap has last applied to them.
+	// wallDates has the grants that loadGrants has read.
 	wallDates map[event.ID]time.Time
-	gapEnd    elapsed.Time
-	closings  closings
 }
 
 type stagePolicy struct {
@@ -67,7 +65,7 @@ func (s *Stage) getPolicy() *stagePolicy {
 		levels[userID] = settings.GetUserLevel(userID)
 		moderators[userID] = state.GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_BAN && !r.IsRevoked(event.GetServerName(userID))
 	}
-	s.policy = &stagePolicy{grant.Policy{HasStage: sendLevel != roomgraph.LevelOff, SendLevel: sendLevel, Levels: levels, Moderators: moderators, GetLevelAt: s.getLevelAt}, joinLevel, r.table.Directory.Get()}
+	s.policy = &stagePolicy{grant.Policy{HasStage: sendLevel != roomgraph.LevelOff, SendLevel: sendLevel, Levels: levels, Moderators: moderators, GetLevelAt: s.getLevelAt, HasLostGrants: s.hasLostGrants}, joinLevel, r.table.Directory.Get()}
 	return s.policy
 }
 
@@ -84,10 +82,18 @@ func (s *Stage) getLevelAt(userID string, parentIDs [][]byte) int64 {
 	return settings.GetUserLevelAt(userID, parentIDs)
 }
 
+// hasLostGrants is grant.Policy.HasLostGrants. A missing parent may follow the demotion, so the grant is suspended until it arrives.
+func (s *Stage) hasLostGrants(userID string, parentIDs [][]byte) bool {
+	state := s.room.GetState()
+	hasLost := roomgraph.Endings{Graph: state, ParentIDs: parentIDs}.HasLostGrants(userID)
+	s.awaitsParents = s.awaitsParents || hasLost && !state.HasAllEvents(parentIDs)
+	return hasLost
+}
+
 // observeUpdate follows each update of the graph. An event that is revoked on arrival changes no state, but can authorise a grant,
-// or be its parent.
-func (s *Stage) observeUpdate(changes []roomgraph.Change, isRebuilt, hasAttached bool) {
-	state, isAffected := s.room.GetState(), isRebuilt || hasAttached && s.awaitsParents
+// end it, or be its parent.
+func (s *Stage) observeUpdate(changes []roomgraph.Change, mayChangeAuthority, hasAttached bool) {
+	state, isAffected := s.room.GetState(), mayChangeAuthority || hasAttached && s.awaitsParents
 	for _, change := range changes {
 		isAffected = isAffected || change.Type != roomgraph.TypeCallRemoval && (change.Type != roomgraph.TypeMember || state.WasModerator(change.UserID))
 	}
@@ -112,10 +118,8 @@ func (s *Stage) observeUpdate(changes []roomgraph.Change, isRebuilt, hasAttached
 
 // getExclusion is the stage's part of Room.GetExclusion.
 func (s *Stage) getExclusion(entry *roster.Entry) pb.LeaveReason {
-	// P6: only the home server can date a join, so another server's mark prevents a return but causes no removal.
-	isMarkInEffect := entry.Origin == s.room.Own.Entries || !entry.IsPublished()
 	switch policy := s.getPolicy(); {
-	case policy.Levels[entry.UserID] < policy.joinLevel || isMarkInEffect && isClosedBy(s.room, entry.Closing, entry):
+	case policy.Levels[entry.UserID] < policy.joinLevel:
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	case policy.HasStage && !entry.Content.EnforcesStage && entry.Origin == s.room.Own.Entries:
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The device rejoins, and the refusal names its SDK.
@@ -159,19 +163,9 @@ func (s *Stage) loadGrants() *grant.Table {
 			s.addGrant(current.Event)
 			s.wallDates[current.Event.ID] = current.WallDate
 		}
-		s.estimateGap()
+		s.markOverdueFloors()
 	}
 	return s.grants
-}
-
-// estimateGap compares two readings of this server's own wall clock, and is undone if a peer then measures the downtime.
-func (s *Stage) estimateGap() {
-	t := s.room.table
-	if gapEnd := t.ElapsedClock.GetGapEnd(); len(s.wallDates) > 0 && gapEnd != s.gapEnd {
-		s.gapEnd, s.isStale = gapEnd, true
-		wallTime := t.Clock.WallTime()
-		s.grants.EstimateGap(gapEnd, s.getTime(), func(id event.ID) time.Duration { return wallTime.Sub(cmp.Or(s.wallDates[id], wallTime)) })
-	}
 }
 
 func (s *Stage) addGrant(added *event.Event) (isAuthorized bool) {
@@ -266,7 +260,7 @@ func (s *Stage) Refresh() {
 	if s.isSuspended != s.isSuspensionDue() {
 		s.isSuspended, s.isStale = !s.isSuspended, true
 	}
-	if s.estimateGap(); s.isStale || s.isExpiryDue() {
+	if s.markOverdueFloors(); s.isStale || s.isExpiryDue() {
 		grants, oldestLoweredUs := s.loadGrants(), int64(math.MaxInt64)
 		for entry := range r.Roster.ListEntries() {
 			if s.updateEntry(entry); entry.Stage.HandRaisedAtUs != entry.Content.HandRaisedAtUs {
@@ -287,7 +281,7 @@ func (s *Stage) hasTimer() bool {
 
 // runTimer reports whether it must be called again.
 func (s *Stage) runTimer() bool {
-	if s.isExpiryDue() || s.isSuspended != s.isSuspensionDue() {
+	if s.markOverdueFloors() || s.isExpiryDue() || s.isSuspended != s.isSuspensionDue() {
 		s.room.MarkDirty()
 	}
 	return s.hasTimer()

@@ -39,6 +39,5 @@ func (r *Room) advanceSuspects() bool {
 		r.Roster.HideExcluded()
 		r.MarkDirty()
 	}
-	hasMarks := r.Stage.closings.expireMarks(r)
-	return r.parentWait.advance(r) || hasMarks || len(r.suspectingServers) > 0
+	return r.undecidedExclusions.advance(r) || len(r.suspectingServers) > 0
 }

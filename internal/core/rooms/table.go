@@ -173,6 +173,7 @@ func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) 
 	r.ApplyGraphUpdate()
 	t.attachments.observeLoad(r)
 	r.fetchMissingParents()
+	r.Admissions.reviewLinks() // It precedes the request that has loaded the room, which may be a promotion.
 	return r
 }
 

@@ -95,10 +95,13 @@ func (c *Cache) IsOverCap() bool { return c.pageCount.Load() > c.maxPageCount }
 // SkipSweeps counts sweepCount sweeps that the caller has omitted.
 func (c *Cache) SkipSweeps(sweepCount int) { c.sweepCount += uint64(sweepCount) }
 
-// Sweep evicts idle pages, and returns how many it examined, which is at most countLimit. It invalidates every
-// pointer to an element of an attached array.
+// Sweep evicts idle pages, and returns how many it examined, which is at most countLimit. The pages of a released array
+// cost nothing, and are not counted. It invalidates every pointer to an element of an attached array.
 func (c *Cache) Sweep(countLimit int) (count int) {
-	for c.sweepCount++; count < countLimit && len(c.queue) > 0 && c.queue[0].dueSweep <= c.sweepCount; count++ {
+	for c.sweepCount++; count < countLimit && len(c.queue) > 0 && c.queue[0].dueSweep <= c.sweepCount; {
+		if c.queue[0].table.entries != nil {
+			count++
+		}
 		c.examineFirstPage()
 	}
 	if len(c.queue) == 0 {

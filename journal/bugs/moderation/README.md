@@ -17,6 +17,7 @@
 - [A server that entered a room lacked the stage](entering-server-lacks-grants.md)
 - [An erasure lifted a guest's ban and a silence](erasure-lifts-a-restriction.md)
 - [`WatchEvents` omitted guests' bans and silences](event-stream-omits-restrictions.md)
+- [A membership returned after a final reason](final-reason-is-withdrawn.md)
 - [A former server's first decline was refused in a room of version 2](former-server-cannot-decline.md)
 - [One moderator's grants blocked the stage for a day](grants-block-the-stage.md)
 - [A lock, an unlock or the end of a call was undone in a busy room](history-setting-reverted.md)
@@ -31,6 +32,7 @@
 - [An update that returned after a disk loss undid a later one](lost-update-undoes-a-later-one.md)
 - [A restart repeated an old kick, and ejected a member who had been invited back](old-kick-repeated-after-invite.md)
 - [An interrupted fetch admitted another server's banned user](partial-fetch-admits-a-banned-guest.md)
+- [A promotion returned the floor and the link that a demotion had ended](promotion-returns-a-floor-and-a-link.md)
 - [A concurrent promotion undoes a ban from before the fork](promotion-undoes-an-old-ban.md)
 - [A removal after a revoked one missed an expired device](removal-reuses-a-revoked-marker.md)
 - [An acknowledged level lost to a concurrent promotion if it equalled the local value](repeated-demotion-loses.md)
@@ -41,6 +43,7 @@
 - [A fork undoes the ban of a moderator who then resigned](resignation-undoes-a-ban.md)
 - [A restore lifted a guest's ban and a silence](restore-lifts-a-restriction.md)
 - [A lock that was already reversed ended a joiner's membership during a heal](reversed-lock-ejects-during-heal.md)
+- [A removed guest joined again without a knock](reversed-setting-returns-an-admission.md)
 - [A part of a fetched backlog admitted a banned user](reversed-unban-admits-during-a-fetch.md)
 - [A user whose ban awaited its repetition was served as a member](reverted-ban-target-moderates.md)
 - [A lock had no effect during a join storm, or while its server was down](reverted-lock-admits-users.md)
@@ -48,9 +51,11 @@
 - [A lock dropped an invited user's join, and two promotions a valid ban](revocation-ignores-concurrent-grants.md)
 - [A ring was reported as delivered and never shown](ring-hidden-after-a-decline.md)
 - [A second end of the call returned a member to a third server's roster](second-end-call-returns-a-member.md)
+- [After an outage of all servers, they disagreed on a timed floor](servers-disagree-on-a-timed-floor.md)
 - [The next speaker was a silenced user](silenced-hand-gets-the-floor.md)
 - [Two restarts made an earlier end of the call refuse a rejoin](two-restarts-revive-an-earlier-call-end.md)
 - [A timed floor outlasted its duration on a server that had just entered](unconfirmed-entry-stops-the-floor-timer.md)
 - [The server believed what a Join claimed](unverified-join-claims.md)
 - [A device that was updated after its server's lock ended at the next start](update-after-a-lock-ends-at-a-restart.md)
 - [An update failed for good during a removal that was then undone](update-fails-during-a-provisional-removal.md)
+- [A wrong wall clock returned or deleted links and admissions](wall-clock-decides-links-and-admissions.md)

@@ -38,4 +38,6 @@
 | [room-transfer](room-transfer.md) | The transfer of a room |
 | [stage](stage.md) | The stage: grants as call events |
 | [durable-restrictions](durable-restrictions.md) | Bans and silences are as durable as room state |
+| [binding-removals](binding-removals.md) | A final reason implies a leave |
+| [ended-rights](ended-rights.md) | A floor, admission or link stays ended |
 | [trusted-names](trusted-names.md) | Trusted names, and several providers |

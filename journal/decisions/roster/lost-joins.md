@@ -29,7 +29,7 @@ The loss of the only copy of a removal is [a limit](../../../test/known-issues/s
 reported the member as removed, and showed it again after the next renewal: 2 s later in the simulation (P3, P6).
 
 **Mechanism.** A restored entry, a rejoin and their updates also name the lost events of the device's rejoin context as control parents. Another server keeps a shown entry that its state excludes while one of
-those parents is missing, for at most 2 s (`core/rooms/parent_wait.go`). The entry is unconfirmed meanwhile, and its removal is dated from the exclusion, so P4's deadline does not move. The home server grants no such delay,
+those parents is missing, for at most 2 s (`core/rooms/exclusion_wait.go`). The entry is unconfirmed meanwhile, and its removal is dated from the exclusion, so P4's deadline does not move. The home server grants no such delay,
 since a device could invent a parent.
 
 | Option | Result, by reasoning |

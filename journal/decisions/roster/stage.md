@@ -94,9 +94,9 @@ A review of the code found that the marks had made a third server end that spare
 
 | Case | The membership afterwards |
 | --- | --- |
-| [A third server gets the closing and the opening apart](../../../test/known-issues/late-closing-ends-a-later-joiner), and the join follows both | Stays |
-| [A server restarts](../../../test/known-issues/restart-returns-an-ended-member) before the leave, and so loses its marks | Ends with its leave |
-| [A demotion and a promotion](../../../test/known-issues/promotion-returns-an-ended-member) in a closed call, both during the cut | Stays |
+| A third server gets the closing and the opening apart, and the join follows both | Stays |
+| A server restarts before the leave, and so loses its marks | Ends with its leave |
+| A demotion and a promotion in a closed call, both during the cut | Stays |
 | A closing and a promotion, both during the cut (the same test) | Stays |
 
 They have one cause: a server gives a final reason for another server's entry, from a state that can be reversed before the home server sees it. These options were judged by reasoning, and none was built.
@@ -109,4 +109,6 @@ They have one cause: a server gives a final reason for another server's entry, f
 
 The last is the one to try. It changes what a closing guarantees to an SFU, so it needs a design for that and a seed campaign first.
 
-**Tests.** `reopened_call_test.go`, and `known_issues_test.go` for what remains.
+[Binding removals](binding-removals.md) have since replaced the marks, and fixed all four.
+
+**Tests.** `reopened_call_test.go`.

@@ -1506,7 +1506,8 @@ func (x *RoomName) GetName() string {
 // another user, a higher level than that user's.
 type CallRemoval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The owner of the memberships. Empty when the call is ended for everyone.
+	// The owner of the memberships. Empty when the call is ended for everyone. A server user stands for all users of its
+	// server: that removal names the memberships that its sender's preceding ban, kick, lock, demotion or setting has ended.
 	UserId string `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	// The first 8 bytes, big-endian, of each membership ID. A removal of all devices of a user adds the ID for
 	// an empty device ID and, as the public key, the number of earlier such removals in 4 bytes, big-endian. It forbids
@@ -1590,7 +1591,12 @@ type CallEntry struct {
 	// Hello.enforces_stage.
 	EnforcesStage bool `protobuf:"varint,46,opt,name=enforces_stage,json=enforcesStage,proto3" json:"enforces_stage,omitempty"`
 	// From room version 4 on. A guest needs one, and so does an attendee behind a lock that does not keep it.
-	Admission     *Admission `protobuf:"bytes,50,opt,name=admission,proto3" json:"admission,omitempty"`
+	Admission *Admission `protobuf:"bytes,50,opt,name=admission,proto3" json:"admission,omitempty"`
+	// The home server writes a leave for each accepted CallRemoval that names the membership and descends from the control
+	// parents of its join, even for a revoked one. A server of release 0.4 does not.
+	AcceptsBindingRemovals bool `protobuf:"varint,140,opt,name=accepts_binding_removals,json=acceptsBindingRemovals,proto3" json:"accepts_binding_removals,omitempty"`
+	// Those parents, from revision 1 on. The event of revision 0 has them as its `control_parents`.
+	JoinParents   [][]byte `protobuf:"bytes,141,rep,name=join_parents,json=joinParents,proto3" json:"join_parents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1739,20 @@ func (x *CallEntry) GetEnforcesStage() bool {
 func (x *CallEntry) GetAdmission() *Admission {
 	if x != nil {
 		return x.Admission
+	}
+	return nil
+}
+
+func (x *CallEntry) GetAcceptsBindingRemovals() bool {
+	if x != nil {
+		return x.AcceptsBindingRemovals
+	}
+	return false
+}
+
+func (x *CallEntry) GetJoinParents() [][]byte {
+	if x != nil {
+		return x.JoinParents
 	}
 	return nil
 }
@@ -2064,7 +2084,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
 	"\vCallRemoval\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12/\n" +
-	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xd7\x04\n" +
+	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xb6\x05\n" +
 	"\tCallEntry\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
@@ -2083,7 +2103,9 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x10accepts_messages\x18\r \x01(\bR\x0facceptsMessages\x12)\n" +
 	"\x11hand_raised_at_us\x18- \x01(\x03R\x0ehandRaisedAtUs\x12%\n" +
 	"\x0eenforces_stage\x18. \x01(\bR\renforcesStage\x124\n" +
-	"\tadmission\x182 \x01(\v2\x16.rollcall.v1.AdmissionR\tadmission\"\xb0\x01\n" +
+	"\tadmission\x182 \x01(\v2\x16.rollcall.v1.AdmissionR\tadmission\x129\n" +
+	"\x18accepts_binding_removals\x18\x8c\x01 \x01(\bR\x16acceptsBindingRemovals\x12\"\n" +
+	"\fjoin_parents\x18\x8d\x01 \x03(\fR\vjoinParents\"\xb0\x01\n" +
 	"\tAdmission\x12!\n" +
 	"\fmoderator_id\x18\x01 \x01(\tR\vmoderatorId\x12!\n" +
 	"\fis_automatic\x18\x02 \x01(\bR\visAutomatic\x12\x1c\n" +

@@ -550,13 +550,16 @@ type DecisionRecord struct {
 	RoomId   string `protobuf:"bytes,2,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
 	// Absent for a refusal.
 	Admission *Admission `protobuf:"bytes,3,opt,name=admission,proto3" json:"admission,omitempty"`
-	// An end of the call or a removal of the user that does not precede these events voids the admission.
+	// An event that ends the admission, such as a removal of the user, counts unless it precedes these events.
 	ControlParents [][]byte `protobuf:"bytes,4,rep,name=control_parents,json=controlParents,proto3" json:"control_parents,omitempty"`
 	// It grows with each decision for one user and room.
-	DecidedAtMs   int64 `protobuf:"varint,5,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
-	ExpiresAtMs   int64 `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DecidedAtMs int64 `protobuf:"varint,5,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
+	// It decides only without `decided_elapsed_us`, or after a downtime that the elapsed clock has missed.
+	ExpiresAtMs int64 `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Zero in a record of release 0.4.
+	DecidedElapsedUs int64 `protobuf:"varint,140,opt,name=decided_elapsed_us,json=decidedElapsedUs,proto3" json:"decided_elapsed_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DecisionRecord) Reset() {
@@ -631,7 +634,14 @@ func (x *DecisionRecord) GetExpiresAtMs() int64 {
 	return 0
 }
 
-// GuestLinkRecord is a link of this server, in the store and the log. Only `use_count` and `is_revoked` change, and only upwards.
+func (x *DecisionRecord) GetDecidedElapsedUs() int64 {
+	if x != nil {
+		return x.DecidedElapsedUs
+	}
+	return 0
+}
+
+// GuestLinkRecord is a link of this server, in the store and the log.
 type GuestLinkRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RoomId      string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
@@ -645,11 +655,16 @@ type GuestLinkRecord struct {
 	LockId *uint64 `protobuf:"fixed64,8,opt,name=lock_id,json=lockId,proto3,oneof" json:"lock_id,omitempty"`
 	// A run can lower use_count by its own uses that got no token. So of two records with one writer_id, which is random for each run, a replay
 	// takes the count of the later revision. min_use_count is the greatest count of the other records that it has merged.
-	WriterId      uint64 `protobuf:"fixed64,120,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
-	Revision      uint64 `protobuf:"varint,121,opt,name=revision,proto3" json:"revision,omitempty"`
-	MinUseCount   uint32 `protobuf:"varint,122,opt,name=min_use_count,json=minUseCount,proto3" json:"min_use_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriterId    uint64 `protobuf:"fixed64,120,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	Revision    uint64 `protobuf:"varint,121,opt,name=revision,proto3" json:"revision,omitempty"`
+	MinUseCount uint32 `protobuf:"varint,122,opt,name=min_use_count,json=minUseCount,proto3" json:"min_use_count,omitempty"`
+	// A demotion or an exit of the creator ends the link, unless it precedes these events. A link of release 0.4 gets them at its room's load.
+	ControlParents [][]byte `protobuf:"bytes,140,rep,name=control_parents,json=controlParents,proto3" json:"control_parents,omitempty"`
+	// The link expires `lifetime_ms` after this reading, which release 0.4 leaves zero. `expires_at_ms` decides as in DecisionRecord.
+	CreatedElapsedUs int64 `protobuf:"varint,141,opt,name=created_elapsed_us,json=createdElapsedUs,proto3" json:"created_elapsed_us,omitempty"`
+	LifetimeMs       int64 `protobuf:"varint,142,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GuestLinkRecord) Reset() {
@@ -759,6 +774,27 @@ func (x *GuestLinkRecord) GetMinUseCount() uint32 {
 	return 0
 }
 
+func (x *GuestLinkRecord) GetControlParents() [][]byte {
+	if x != nil {
+		return x.ControlParents
+	}
+	return nil
+}
+
+func (x *GuestLinkRecord) GetCreatedElapsedUs() int64 {
+	if x != nil {
+		return x.CreatedElapsedUs
+	}
+	return 0
+}
+
+func (x *GuestLinkRecord) GetLifetimeMs() int64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
 var File_rollcall_v1_knock_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_knock_proto_rawDesc = "" +
@@ -801,14 +837,15 @@ const file_rollcall_v1_knock_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rollcall.v1.ErrorR\x05error\x12!\n" +
-	"\fstored_count\x18\x03 \x01(\rR\vstoredCount\"\xed\x01\n" +
+	"\fstored_count\x18\x03 \x01(\rR\vstoredCount\"\x9c\x02\n" +
 	"\x0eDecisionRecord\x12\x1b\n" +
 	"\tuser_hash\x18\x01 \x01(\fR\buserHash\x12\x17\n" +
 	"\aroom_id\x18\x02 \x01(\tR\x06roomId\x124\n" +
 	"\tadmission\x18\x03 \x01(\v2\x16.rollcall.v1.AdmissionR\tadmission\x12'\n" +
 	"\x0fcontrol_parents\x18\x04 \x03(\fR\x0econtrolParents\x12\"\n" +
 	"\rdecided_at_ms\x18\x05 \x01(\x03R\vdecidedAtMs\x12\"\n" +
-	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\"\xe4\x02\n" +
+	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12-\n" +
+	"\x12decided_elapsed_us\x18\x8c\x01 \x01(\x03R\x10decidedElapsedUs\"\xdf\x03\n" +
 	"\x0fGuestLinkRecord\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
 	"\alink_id\x18\x02 \x01(\tR\x06linkId\x12\x1d\n" +
@@ -822,7 +859,11 @@ const file_rollcall_v1_knock_proto_rawDesc = "" +
 	"\alock_id\x18\b \x01(\x06H\x00R\x06lockId\x88\x01\x01\x12\x1b\n" +
 	"\twriter_id\x18x \x01(\x06R\bwriterId\x12\x1a\n" +
 	"\brevision\x18y \x01(\x04R\brevision\x12\"\n" +
-	"\rmin_use_count\x18z \x01(\rR\vminUseCountB\n" +
+	"\rmin_use_count\x18z \x01(\rR\vminUseCount\x12(\n" +
+	"\x0fcontrol_parents\x18\x8c\x01 \x03(\fR\x0econtrolParents\x12-\n" +
+	"\x12created_elapsed_us\x18\x8d\x01 \x01(\x03R\x10createdElapsedUs\x12 \n" +
+	"\vlifetime_ms\x18\x8e\x01 \x01(\x03R\n" +
+	"lifetimeMsB\n" +
 	"\n" +
 	"\b_lock_idB\xa5\x01\n" +
 	"\x0fcom.rollcall.v1B\n" +

@@ -1,0 +1,31 @@
+# A floor, admission or link stays ended
+
+**Problem.** Each was judged by the present state, so a [promotion](../../bugs/moderation/promotion-returns-a-floor-and-a-link.md) or a [setting](../../bugs/moderation/reversed-setting-returns-an-admission.md) returned it.
+Its lifetime depended on [wall](../../bugs/moderation/wall-clock-decides-links-and-admissions.md) [clocks](../../bugs/moderation/servers-disagree-on-a-timed-floor.md).
+
+**Decision.** A right has the control parents of its issue, and `room.Endings` looks for an ending event that does not precede them.
+
+| Right | Ending events | A revoked one |
+| --- | --- | --- |
+| Floor, lifting of a silence | The sender's demotion or ban | Counts, unless it is backdated |
+| Link | The creator's demotion or exit | Counts if the link's server has applied it |
+| Admission | A removal, a closing, `guest_rule refused`, the server user's exit, and behind a lock the admitter's demotion or exit | Does not count |
+
+Links and decisions expire by the elapsed clock. The server that signed a floor revokes it when it ends, with the next stamp, which servers of release 0.4 obey too.
+
+| Option | Result |
+| --- | --- |
+| Write revocations at the demotion | It misses a cut-off server's floors, and every other server's links. |
+| Let revoked events end links and admissions | In a prototype, a demoted moderator on a cut-off server ejected the guests and ended the links. |
+| End every floor after an unmeasured downtime | It failed `TestOutageNeitherExtendsNorShortensATimedFloor`. |
+| Suspend floors until a peer measures the downtime | The reviewed design. After an outage of all servers no peer can, and by reasoning a server that reboots in a cut disagrees with the others until the floor ends. |
+
+**What no design avoids.** If all servers were down together, only a wall clock can tell a second from a day. Then the server that owns the right reads its own, and the others follow it.
+A fast clock there ends a floor on all servers. One that was visibly set back ends a timed floor too. Another server uses its own estimate only while it does not hear the signer.
+
+**What remains.**
+
+- An admission works again if the event that ended it is revoked later. Storing each end would take a write for every guest at the end of a call.
+- Stamps still order concurrent floors and silences, and [a malicious moderator's server can exhaust them](../../../test/known-issues/grant-exhausts-the-stamps).
+
+**Results.** The costs are with [binding removals](binding-removals.md). Before the change, `TestEndingSchedules` failed 20 of 20 seeds.
