@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/knock.proto.
  */
 export const file_rollcall_v1_knock: GenFile = /*@__PURE__*/
-  fileDesc("Chdyb2xsY2FsbC92MS9rbm9jay5wcm90bxILcm9sbGNhbGwudjEihgEKBUtub2NrEg8KB3VzZXJfaWQYASABKAkSDAoEbmFtZRgCIAEoCRIlCgRraW5kGAMgASgOMhcucm9sbGNhbGwudjEuTWVtYmVyS2luZBIVCg1rbm9ja2VkX2F0X21zGAQgASgDEhQKB2xvY2tfaWQYBSABKAZIAIgBAUIKCghfbG9ja19pZCLsAQoMS25vY2tNZXNzYWdlEioKBnVwZGF0ZRgBIAEoCzIYLnJvbGxjYWxsLnYxLktub2NrVXBkYXRlSAASNwoNdXBkYXRlX2Fuc3dlchgCIAEoCzIeLnJvbGxjYWxsLnYxLktub2NrVXBkYXRlQW5zd2VySAASMAoJZGVjaXNpb25zGAMgASgLMhsucm9sbGNhbGwudjEuS25vY2tEZWNpc2lvbnNIABI9ChBkZWNpc2lvbnNfYW5zd2VyGAQgASgLMiEucm9sbGNhbGwudjEuS25vY2tEZWNpc2lvbnNBbnN3ZXJIAEIGCgRib2R5IncKC0tub2NrVXBkYXRlEhkKEXByZXZpb3VzX3NlcXVlbmNlGAEgASgGEhAKCHNlcXVlbmNlGAIgASgGEiEKBWFkZGVkGAMgAygLMhIucm9sbGNhbGwudjEuS25vY2sSGAoQcmVtb3ZlZF91c2VyX2lkcxgEIAMoCSKBAQoRS25vY2tVcGRhdGVBbnN3ZXISEQoJbmVlZHNfYWxsGAEgASgIEiMKB3JlZnVzYWwYAiABKAsyEi5yb2xsY2FsbC52MS5FcnJvchIZChFtb2RlcmF0b3Jfc2VydmVycxgDIAMoCRIZChFleGNsdWRlZF91c2VyX2lkcxgEIAMoCSKCAQoOS25vY2tEZWNpc2lvbnMSEgoKcmVxdWVzdF9pZBgBIAEoBhIUCgxtb2RlcmF0b3JfaWQYAiABKAkSFwoPY29udHJvbF9wYXJlbnRzGAMgAygMEi0KCWRlY2lzaW9ucxgEIAMoCzIaLnJvbGxjYWxsLnYxLktub2NrRGVjaXNpb24iSwoNS25vY2tEZWNpc2lvbhIPCgd1c2VyX2lkGAEgASgJEikKCWFkbWlzc2lvbhgCIAEoCzIWLnJvbGxjYWxsLnYxLkFkbWlzc2lvbiJjChRLbm9ja0RlY2lzaW9uc0Fuc3dlchISCgpyZXF1ZXN0X2lkGAEgASgGEiEKBWVycm9yGAIgASgLMhIucm9sbGNhbGwudjEuRXJyb3ISFAoMc3RvcmVkX2NvdW50GAMgASgNIqYBCg5EZWNpc2lvblJlY29yZBIRCgl1c2VyX2hhc2gYASABKAwSDwoHcm9vbV9pZBgCIAEoCRIpCglhZG1pc3Npb24YAyABKAsyFi5yb2xsY2FsbC52MS5BZG1pc3Npb24SFwoPY29udHJvbF9wYXJlbnRzGAQgAygMEhUKDWRlY2lkZWRfYXRfbXMYBSABKAMSFQoNZXhwaXJlc19hdF9tcxgGIAEoAyL1AQoPR3Vlc3RMaW5rUmVjb3JkEg8KB3Jvb21faWQYASABKAkSDwoHbGlua19pZBgCIAEoCRISCgpjcmVhdG9yX2lkGAMgASgJEhUKDWV4cGlyZXNfYXRfbXMYBCABKAMSEAoIbWF4X3VzZXMYBSABKA0SEQoJdXNlX2NvdW50GAYgASgNEhIKCmlzX3Jldm9rZWQYByABKAgSFAoHbG9ja19pZBgIIAEoBkgAiAEBEhEKCXdyaXRlcl9pZBh4IAEoBhIQCghyZXZpc2lvbhh5IAEoBBIVCg1taW5fdXNlX2NvdW50GHogASgNQgoKCF9sb2NrX2lkYgZwcm90bzM", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chdyb2xsY2FsbC92MS9rbm9jay5wcm90bxILcm9sbGNhbGwudjEihgEKBUtub2NrEg8KB3VzZXJfaWQYASABKAkSDAoEbmFtZRgCIAEoCRIlCgRraW5kGAMgASgOMhcucm9sbGNhbGwudjEuTWVtYmVyS2luZBIVCg1rbm9ja2VkX2F0X21zGAQgASgDEhQKB2xvY2tfaWQYBSABKAZIAIgBAUIKCghfbG9ja19pZCLsAQoMS25vY2tNZXNzYWdlEioKBnVwZGF0ZRgBIAEoCzIYLnJvbGxjYWxsLnYxLktub2NrVXBkYXRlSAASNwoNdXBkYXRlX2Fuc3dlchgCIAEoCzIeLnJvbGxjYWxsLnYxLktub2NrVXBkYXRlQW5zd2VySAASMAoJZGVjaXNpb25zGAMgASgLMhsucm9sbGNhbGwudjEuS25vY2tEZWNpc2lvbnNIABI9ChBkZWNpc2lvbnNfYW5zd2VyGAQgASgLMiEucm9sbGNhbGwudjEuS25vY2tEZWNpc2lvbnNBbnN3ZXJIAEIGCgRib2R5IncKC0tub2NrVXBkYXRlEhkKEXByZXZpb3VzX3NlcXVlbmNlGAEgASgGEhAKCHNlcXVlbmNlGAIgASgGEiEKBWFkZGVkGAMgAygLMhIucm9sbGNhbGwudjEuS25vY2sSGAoQcmVtb3ZlZF91c2VyX2lkcxgEIAMoCSKBAQoRS25vY2tVcGRhdGVBbnN3ZXISEQoJbmVlZHNfYWxsGAEgASgIEiMKB3JlZnVzYWwYAiABKAsyEi5yb2xsY2FsbC52MS5FcnJvchIZChFtb2RlcmF0b3Jfc2VydmVycxgDIAMoCRIZChFleGNsdWRlZF91c2VyX2lkcxgEIAMoCSKCAQoOS25vY2tEZWNpc2lvbnMSEgoKcmVxdWVzdF9pZBgBIAEoBhIUCgxtb2RlcmF0b3JfaWQYAiABKAkSFwoPY29udHJvbF9wYXJlbnRzGAMgAygMEi0KCWRlY2lzaW9ucxgEIAMoCzIaLnJvbGxjYWxsLnYxLktub2NrRGVjaXNpb24iSwoNS25vY2tEZWNpc2lvbhIPCgd1c2VyX2lkGAEgASgJEikKCWFkbWlzc2lvbhgCIAEoCzIWLnJvbGxjYWxsLnYxLkFkbWlzc2lvbiJjChRLbm9ja0RlY2lzaW9uc0Fuc3dlchISCgpyZXF1ZXN0X2lkGAEgASgGEiEKBWVycm9yGAIgASgLMhIucm9sbGNhbGwudjEuRXJyb3ISFAoMc3RvcmVkX2NvdW50GAMgASgNIsMBCg5EZWNpc2lvblJlY29yZBIRCgl1c2VyX2hhc2gYASABKAwSDwoHcm9vbV9pZBgCIAEoCRIpCglhZG1pc3Npb24YAyABKAsyFi5yb2xsY2FsbC52MS5BZG1pc3Npb24SFwoPY29udHJvbF9wYXJlbnRzGAQgAygMEhUKDWRlY2lkZWRfYXRfbXMYBSABKAMSFQoNZXhwaXJlc19hdF9tcxgGIAEoAxIbChJkZWNpZGVkX2VsYXBzZWRfdXMYjAEgASgDIsICCg9HdWVzdExpbmtSZWNvcmQSDwoHcm9vbV9pZBgBIAEoCRIPCgdsaW5rX2lkGAIgASgJEhIKCmNyZWF0b3JfaWQYAyABKAkSFQoNZXhwaXJlc19hdF9tcxgEIAEoAxIQCghtYXhfdXNlcxgFIAEoDRIRCgl1c2VfY291bnQYBiABKA0SEgoKaXNfcmV2b2tlZBgHIAEoCBIUCgdsb2NrX2lkGAggASgGSACIAQESEQoJd3JpdGVyX2lkGHggASgGEhAKCHJldmlzaW9uGHkgASgEEhUKDW1pbl91c2VfY291bnQYeiABKA0SGAoPY29udHJvbF9wYXJlbnRzGIwBIAMoDBIbChJjcmVhdGVkX2VsYXBzZWRfdXMYjQEgASgDEhQKC2xpZmV0aW1lX21zGI4BIAEoA0IKCghfbG9ja19pZGIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * Knock is a user's request to be admitted to a call. Servers keep it only in memory.
@@ -295,7 +295,7 @@ export type DecisionRecord = Message<"rollcall.v1.DecisionRecord"> & {
   admission?: Admission | undefined;
 
   /**
-   * An end of the call or a removal of the user that does not precede these events voids the admission.
+   * An event that ends the admission, such as a removal of the user, counts unless it precedes these events.
    *
    * @generated from field: repeated bytes control_parents = 4;
    */
@@ -309,9 +309,18 @@ export type DecisionRecord = Message<"rollcall.v1.DecisionRecord"> & {
   decidedAtMs: bigint;
 
   /**
+   * It decides only without `decided_elapsed_us`, or after a downtime that the elapsed clock has missed.
+   *
    * @generated from field: int64 expires_at_ms = 6;
    */
   expiresAtMs: bigint;
+
+  /**
+   * Zero in a record of release 0.4.
+   *
+   * @generated from field: int64 decided_elapsed_us = 140;
+   */
+  decidedElapsedUs: bigint;
 };
 
 /**
@@ -322,7 +331,7 @@ export const DecisionRecordSchema: GenMessage<DecisionRecord> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_knock, 7);
 
 /**
- * GuestLinkRecord is a link of this server, in the store and the log. Only `use_count` and `is_revoked` change, and only upwards.
+ * GuestLinkRecord is a link of this server, in the store and the log.
  *
  * @generated from message rollcall.v1.GuestLinkRecord
  */
@@ -386,6 +395,25 @@ export type GuestLinkRecord = Message<"rollcall.v1.GuestLinkRecord"> & {
    * @generated from field: uint32 min_use_count = 122;
    */
   minUseCount: number;
+
+  /**
+   * A demotion or an exit of the creator ends the link, unless it precedes these events. A link of release 0.4 gets them at its room's load.
+   *
+   * @generated from field: repeated bytes control_parents = 140;
+   */
+  controlParents: Uint8Array[];
+
+  /**
+   * The link expires `lifetime_ms` after this reading, which release 0.4 leaves zero. `expires_at_ms` decides as in DecisionRecord.
+   *
+   * @generated from field: int64 created_elapsed_us = 141;
+   */
+  createdElapsedUs: bigint;
+
+  /**
+   * @generated from field: int64 lifetime_ms = 142;
+   */
+  lifetimeMs: bigint;
 };
 
 /**
