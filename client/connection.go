@@ -44,8 +44,10 @@ var overloadRefusal = &pb.Error{
 type connection struct {
 	// isMoveTarget is set if the connection was dialled for a MoveRequest.
 	isMoveTarget bool
-	owner        *connector
-	ctx          context.Context
+	// isSweepDial is set if the sweep has made the dial due.
+	isSweepDial bool
+	owner       *connector
+	ctx         context.Context
 	// close ends the dial or the connection, and never blocks.
 	close     context.CancelCauseFunc
 	startedAt clock.Time

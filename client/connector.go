@@ -48,7 +48,7 @@ const (
 	// firstNodeDialSpacing replaces that before the first connection. A lost site has several of the URLs, and a joiner knows
 	// none of them as lost. The first TCP connection cancels the other dials, so a needless one costs no TLS handshake.
 	firstNodeDialSpacing = nodeDialSpacing / 2
-	// handshakeTimeout ends the oldest dial, which no later one replaces.
+	// handshakeTimeout ends a dial that no later one has replaced. None replaces the oldest.
 	handshakeTimeout = 15 * time.Second
 )
 
@@ -97,12 +97,11 @@ type connector struct {
 	previous *connection
 	// moveTarget gets keep-alives from its resume until the end of its move.
 	moveTarget *connection
-	// dials are the handshakes in progress, oldest first: at most five, and one for each use of hungDialTimeout.
+	// dials are the handshakes in progress, oldest first: those of the last connectTimeout, and at most two more for each URL.
 	dials []*connection
 	// history has what the call has dialled or lost since a connection last answered.
 	history transport.History
-	// hungDialCount counts the dials that had a TCP connection and outlasted their spacing, since the last responsive connection.
-	hungDialCount int
+	sweep   sweep
 	// mayHaveLease is true from a connection on, unless its Join is shed. Without a lease to lose, dials can be rare.
 	mayHaveLease bool
 	hasConnected bool
@@ -120,6 +119,8 @@ type connector struct {
 	dialAt, keepAliveAt    clock.Time
 	timerAt, sleepingUntil clock.Time
 	isTimerRunning         bool
+	// silenceChangedAt is when runChecks last changed isSilent.
+	silenceChangedAt clock.Time
 	// stopSleep cancels the runChecks at sleepingUntil.
 	stopSleep func()
 }
@@ -163,7 +164,10 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 	isSilent := c.active != nil && c.active.silence.checkSilence(now, c.active.raw)
 	wasSilent := c.isSilent.Swap(isSilent)
 	if wasSilent != isSilent {
-		c.timerAt, c.keepAliveAt = now, min(c.keepAliveAt, now.Add(limits.RedialInterval))
+		c.timerAt, c.keepAliveAt, c.silenceChangedAt = now, min(c.keepAliveAt, now.Add(limits.RedialInterval)), now
+	}
+	if isSilent && now.Sub(c.silenceChangedAt) >= stallTimeout {
+		c.active.silence.isUplinkStalled.Store(true)
 	}
 	isHealthy := c.active != nil && !isSilent
 	if wasSilent && isHealthy {
@@ -183,7 +187,7 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 		}
 	}
 	if isHealthy {
-		c.cancelDials()
+		c.cancelDials(now)
 		return min(c.keepAliveAt, c.active.silence.getSilenceTime(now))
 	}
 	return min(c.keepAliveAt, c.checkDials(now))
@@ -193,46 +197,66 @@ func drawKeepAliveTime(now clock.Time) clock.Time {
 	return now.Add(limits.KeepAliveInterval - rand.N(keepAliveJitter))
 }
 
+// checkDials starts the dial that the regular schedule or the sweep has made due, and returns when to check again.
 func (c *connector) checkDials(now clock.Time) clock.Time {
-	count := len(c.dials)
-	isNewestReached := count > 0 && c.dials[count-1].isReached
-	if isNewestReached {
-		if at := c.getHandshakeDeadline(c.dials[count-1]); now < at {
-			return at
-		}
+	c.sweep.resume(now)
+	regularAt := c.dialAt
+	if count := len(c.dials); count > 0 && c.dials[count-1].isReached {
+		regularAt = max(regularAt, c.getHandshakeDeadline(c.dials[count-1]))
 	}
-	if now < c.dialAt {
-		return c.dialAt
-	}
-	if isNewestReached {
-		c.hungDialCount++
-	}
-	for index, dialled := range c.dials {
-		if index > 0 && now >= dialled.replaceableAt {
-			c.cancelDial(dialled)
-			c.lastErr = errSuperseded
-		}
-	}
-	if len(c.dials) > 0 && now >= c.dials[0].startedAt.Add(handshakeTimeout) {
-		c.cancelDial(c.dials[0])
+	sweepURL, sweepAt := c.sweep.findNextDial(c.listUncoveredURLs())
+	if at := min(regularAt, sweepAt); now < at {
+		return at
 	}
 	if c.active != nil {
 		c.avoidNode(c.active)
 	}
-	c.cancelSignalWait()
 	urls := c.addresses.ListURLs(c.history...)
 	dialled := &connection{owner: c, serverURL: urls[0], history: c.history, hasAlternative: len(urls) > 1, startedAt: now, replaceableAt: never, echo: clock.NewEcho(now)}
-	c.avoidNode(dialled)
-	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
-	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
+	if now >= sweepAt {
+		dialled.serverURL, dialled.isSweepDial = sweepURL, true
+	}
+	c.startDial(dialled, now)
+	return c.checkDials(now)
+}
+
+// listUncoveredURLs returns the URLs for the sweep. A dial with a TCP connection covers its URL, since it completes when the node does run.
+func (c *connector) listUncoveredURLs() []string {
+	urls := c.addresses.ListURLs(c.history...)
+	if len(urls) == 1 || !c.mayHaveLease && c.queuedDuration > 0 {
+		return nil // The regular schedule dials an only URL in time, and a joiner must spare an overloaded server.
+	}
+	var covered []string
+	for _, dialled := range c.dials {
+		if dialled.isReached {
+			covered = append(append(covered, dialled.serverURL), c.addresses.ListAliases(dialled.serverURL)...)
+		}
+	}
+	return slices.DeleteFunc(urls, func(serverURL string) bool { return slices.Contains(covered, serverURL) })
+}
+
+// startDial also cancels the dials that next replaces.
+func (c *connector) startDial(next *connection, now clock.Time) {
+	for index, dialled := range c.dials {
+		isReplaced := index > 0 && now >= dialled.replaceableAt && (!dialled.isReached || dialled.serverURL == next.serverURL)
+		if isReplaced || now >= dialled.startedAt.Add(handshakeTimeout) {
+			c.cancelDial(dialled)
+			c.lastErr = errSuperseded
+		}
+	}
+	c.cancelSignalWait()
+	c.avoidNode(next)
+	c.sweep.lastDialAt = now
+	c.sweep.coverURLs(now, next.serverURL)
+	next.ctx, next.close = context.WithCancelCause(c.ctx)
+	c.dials, c.dialAt = append(c.dials, next), now.Add(dialSpacing)
 	if c.hasUntriedURL() {
 		c.dialAt = now.Add(nodeDialSpacing)
 		if !c.hasConnected {
 			c.dialAt = now.Add(firstNodeDialSpacing)
 		}
 	}
-	c.goroutines.Go(func() { c.runDial(dialled) })
-	return c.dialAt
+	c.goroutines.Go(func() { c.runDial(next) })
 }
 
 // avoidNode moves every known address of the node of tried to the back. Its own URL is last, so that aliases alternate.
@@ -247,18 +271,19 @@ func (c *connector) hasUntriedURL() bool {
 	return !slices.Contains(c.history, c.addresses.ListURLs(c.history...)[0])
 }
 
-// getHandshakeDeadline returns until when the newest dial runs alone once it has its TCP connection.
+// getHandshakeDeadline returns until when the regular schedule leaves the newest dial alone once it has its TCP connection.
 func (c *connector) getHandshakeDeadline(newest *connection) clock.Time {
-	lostNodeCount, minoritySize := c.hungDialCount, len(c.addresses.ListURLs())/2
+	isOnlyDial, lostNodeCount, minoritySize := len(c.dials) == 1, len(c.dials)-1, len(c.addresses.ListURLs())/2
 	if c.active != nil {
 		lostNodeCount++
 	}
 	// Heartbeats show that a single URL has several nodes, and its load balancer may select the lost one again.
 	hasBalancer := minoritySize == 0 && c.active != nil && c.active.silence.heartbeatInterval.Load() != 0
 	// A device whose connection was reset has time for one longer wait, and dials together with thousands of others.
-	wasReset := c.mayHaveLease && c.active == nil && c.hungDialCount == 0
+	wasReset := c.mayHaveLease && c.active == nil && isOnlyDial
+	isOutageNew := newest.startedAt < c.sweep.startedAt.Add(sweepInterval)
 	switch {
-	case lostNodeCount < minoritySize && !wasReset, hasBalancer && c.hungDialCount == 0:
+	case isOutageNew && (lostNodeCount < minoritySize && !wasReset || hasBalancer && isOnlyDial):
 		return min(newest.silence.getLastInputTime().Add(hungDialTimeout), newest.startedAt.Add(limits.HandshakeSpacing))
 	case !c.mayHaveLease && !newest.hasAlternative:
 		return newest.startedAt.Add(firstDialSpacing)
@@ -273,7 +298,7 @@ func (c *connector) startConnectTimeout(dialled *connection) {
 	dialled.replaceableAt = c.clock.Now().Add(connectTimeout)
 }
 
-// recordTCPConnection cancels the dials that have none yet, each of which would cost another handshake.
+// recordTCPConnection cancels the regular dials that have none yet, each of which would cost another handshake.
 func (c *connector) recordTCPConnection(reached *connection, ipAddress string, hasAlternative bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -288,8 +313,9 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 	reached.replaceableAt = reached.startedAt.Add(limits.HandshakeSpacing)
 	c.avoidNode(reached)
 	for _, dialled := range c.dials {
-		if !dialled.isReached {
+		if !dialled.isReached && !dialled.isSweepDial {
 			c.cancelDial(dialled)
+			delete(c.sweep.coveredAt, dialled.serverURL)
 		}
 	}
 }
@@ -297,13 +323,16 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 func (c *connector) cancelDial(dialled *connection) {
 	dialled.close(errSuperseded)
 	c.dials = removeElement(c.dials, dialled)
+	if dialled.isReached {
+		c.sweep.coverURLs(c.clock.Now(), dialled.serverURL)
+	}
 }
 
-func (c *connector) cancelDials() {
+func (c *connector) cancelDials(now clock.Time) {
 	for _, dialled := range c.dials {
-		dialled.close(errSuperseded)
+		c.cancelDial(dialled)
 	}
-	c.dials, c.hungDialCount = nil, 0
+	c.sweep.pause(now)
 }
 
 // checkTimer runs the call's timer on its own goroutine, since that waits for the call's lock.
@@ -361,11 +390,14 @@ func (c *connector) setResumeMark(mark *pb.ResumeMark) {
 	c.resumeMark.Store(mark)
 }
 
-// postponeDial applies a server's retry hint.
+// postponeDial applies a server's retry hint. One of up to limits.RedialInterval concerns only its node, and does not delay the sweep.
 func (c *connector) postponeDial(until clock.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.dialAt = max(c.dialAt, until)
+	if until > c.clock.Now().Add(limits.RedialInterval) {
+		c.sweep.startedAt = max(c.sweep.startedAt, until)
+	}
 }
 
 // cancelRetryHint undoes postponeDial.
@@ -373,7 +405,7 @@ func (c *connector) cancelRetryHint(now clock.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if latest := now.Add(limits.RedialInterval); c.dialAt > latest {
-		c.dialAt = latest
+		c.dialAt, c.sweep.startedAt = latest, min(c.sweep.startedAt, now)
 		c.wakeBy(latest)
 	}
 }
@@ -459,7 +491,8 @@ func (c *connector) activateConnection(opened *connection) bool {
 		return false
 	}
 	c.dials = removeElement(c.dials, opened)
-	c.cancelDials()
+	now := c.clock.Now()
+	c.cancelDials(now)
 	replaced := c.active
 	c.mayHaveLease, c.hasConnected = true, true
 	if replaced != nil {
@@ -470,7 +503,6 @@ func (c *connector) activateConnection(opened *connection) bool {
 	} else if replaced != nil {
 		replaced.close(errSilent)
 	}
-	now := c.clock.Now()
 	opened.silence.unansweredAt.Store(int64(now))
 	c.isSilent.Store(false)
 	// The call's Join extends the lease, so the first keep-alive can wait.
@@ -570,6 +602,9 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 	now := c.clock.Now()
 	if remaining := removeElement(c.dials, ended); len(remaining) < len(c.dials) {
 		c.dials, c.lastErr, c.timerAt = remaining, cause, now
+		if ended.isReached {
+			c.sweep.coverURLs(now, ended.serverURL)
+		}
 		// The path works, so the next dial is in time for a server that starts.
 		if (ended.isReached || errors.Is(cause, syscall.ECONNREFUSED)) && !c.hasUntriedURL() {
 			c.dialAt = max(c.dialAt, ended.startedAt.Add(c.drawRedialDelay(ended)))

@@ -126,6 +126,10 @@ func TestRedialAfterAResetPassesAHungMinorityInTime(t *testing.T) {
 				if delay := time.Since(startedAt); delay > 9*time.Second {
 					t.Errorf("the dial after the hung minority began %v after the reset, expected at most 9s", delay)
 				}
+				for range test.nodeCount - (test.nodeCount/2 + 1) {
+					<-sockets
+				}
+				// Every node has a dial in progress now, as under an overload.
 				startedAt = time.Now()
 				<-sockets
 				if spacing := time.Since(startedAt); spacing != limits.HandshakeSpacing {

@@ -21,6 +21,9 @@ const (
 	// backoffDuration is how long the timeouts are longer after a silence. Its usual cause is packet loss, to which each
 	// handshake adds.
 	backoffDuration = 30 * time.Second
+	// stallTimeout is the duration of a silence from which only a recent answer ends it. P6: after an outage, the server's TCP
+	// can retransmit old frames seconds before the device's TCP leaves its own backoff.
+	stallTimeout = 1500 * time.Millisecond
 )
 
 // silenceDetector decides when a connection is silent: if no byte follows a keep-alive in time, if the server writes
@@ -32,7 +35,7 @@ type silenceDetector struct {
 	unansweredAt atomic.Int64
 	// unreadAt is when the oldest keep-alive was queued that only unsolicited frames have followed, or zero.
 	unreadAt atomic.Int64
-	// isUplinkStalled is set once the server has lacked that keep-alive for the timeout.
+	// isUplinkStalled is set once the server has lacked that keep-alive for the timeout, or a silence has lasted for stallTimeout.
 	isUplinkStalled atomic.Bool
 	// isHandlingFrame is set while the reader goroutine processes a frame. It is not reading then, so that time
 	// must not count as silence.
@@ -59,8 +62,8 @@ func (d *silenceDetector) recordFrame(frame *pb.ServerFrame, writtenAt, now cloc
 	if unreadAt := clock.Time(d.unreadAt.Load()); frame.GetIsUnsolicited() && unreadAt != 0 {
 		unreadDuration := max(writtenAt.Sub(unreadAt), 0)
 		d.unansweredAt.Store(int64(now.Add(-unreadDuration)))
-		d.isUplinkStalled.Store(unreadDuration >= d.getTimeout(unreadAt))
-	} else if frame != nil {
+		d.isUplinkStalled.CompareAndSwap(false, unreadDuration >= d.getTimeout(unreadAt))
+	} else if isLate := frame.GetStamp() != nil && now.Sub(writtenAt) > maxFrameAge; frame != nil && (!isLate || !d.isUplinkStalled.Load()) {
 		d.unreadAt.Store(0)
 		d.isUplinkStalled.Store(false)
 	}
@@ -149,7 +152,7 @@ func (c *connector) handleNetworkChange() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.clock.Now()
-	c.cancelDials()
+	c.cancelDials(now)
 	c.dialAt = now
 	if c.active != nil && !c.isSilent.Load() {
 		c.active.silence.networkChangedAt, c.keepAliveAt = now, now

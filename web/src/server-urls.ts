@@ -23,7 +23,11 @@ export class ServerUrls {
 
   /** `history` has the URLs that one call has tried, oldest first. They follow all others, whatever other calls do. */
   getFirst(history: readonly string[] = []): string {
-    return [...this.#urls].sort((left, right) => history.indexOf(left) - history.indexOf(right))[0] ?? "";
+    return this.listUrls(history)[0] ?? "";
+  }
+
+  listUrls(history: readonly string[] = []): string[] {
+    return [...this.#urls].sort((left, right) => history.indexOf(left) - history.indexOf(right));
   }
 
   listOthers(url: string): string[] {

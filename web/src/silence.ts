@@ -40,6 +40,11 @@ export class SilencePolicy {
     return Math.min(timeout + 2 * this.#transferTime, limit);
   }
 
+  /** Returns whether a frame is older than its transfer on the slowest link and a keep-alive's timeout can explain. */
+  isFrameStale(now: number, frame: { size: number; writtenAt: number }): boolean {
+    return now - frame.writtenAt > maxTimeout + (frame.size / minBytesPerSecond) * second;
+  }
+
   isLinkSlow(now: number): boolean {
     return now < this.#slowUntil;
   }

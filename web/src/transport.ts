@@ -8,6 +8,7 @@ import { HeartbeatMonitor } from "./heartbeat.js";
 import type { ServerUrls } from "./server-urls.js";
 import { getToken, type ServerOptions } from "./services.js";
 import { SilencePolicy } from "./silence.js";
+import { Sweep } from "./sweep.js";
 
 /** The protocol's 4 s, less a margin for a late timer. */
 const keepAliveInterval = 3.9 * second;
@@ -28,8 +29,18 @@ const firstDialInterval = 8.5 * second;
 /** A first dial that fails after more than this was queued by an overloaded server, or dropped. A script cannot tell which. */
 const maxUnqueuedDialDuration = 5.5 * second;
 const maxFirstDialBackoff = 60 * second;
-/** Once in this many dials each URL skips the probe, in case something blocks HTTP requests but not WebSockets. */
-const unprobedDialPeriod = 32;
+/**
+ * Once in this many dials a few skip the probe, in case something blocks HTTP requests but not WebSockets. P6: Firefox
+ * delays a WebSocket by up to 60 s after failures, so it uses the longer period once a probe has been answered.
+ */
+const unprobedDialPeriod = { unverified: 32, verified: 1_024 };
+/** Chromium delays WebSockets after about 16 failures, so a server's further URLs are only probed. */
+const maxUnprobedDialCount = 5;
+/**
+ * The duration of a silence from which only a recent answer ends it. P6: after an outage, the server's TCP can retransmit
+ * old frames seconds before the device's TCP leaves its own backoff.
+ */
+const stallTimeout = 1.5 * second;
 /**
  * Only the first dials replace hung ones without a probe, because browsers count each cancelled WebSocket as a failure.
  * A silent connection keeps the lease meanwhile if its node is only slow.
@@ -143,6 +154,11 @@ export class Transport implements ConnectionListener {
    */
   readonly #unprobedDialTimes = new Map<string, number>();
   #earliestDialTime = 0;
+  readonly #sweep = new Sweep();
+  /** Whether the server answers this page's probes. Only Firefox finds that out. */
+  #probeSupport: "unknown" | "unverified" | "verified" = "unknown";
+  /** When a connection became silent that has delivered no answer or fragment since, or Infinity. */
+  #silentSince = Infinity;
   /** True from the first connection on, unless its Join is shed. */
   #mayHaveLease = false;
   /** How long the dials without a lease have gone without an answer. */
@@ -178,11 +194,11 @@ export class Transport implements ConnectionListener {
     const { clock } = options;
     this.#keepAliveTimer = new Timer(clock, () => this.sendKeepAlive());
     this.#silenceTimer = new Timer(clock, () => {
-      this.#avoidNode(this.#activeUrl);
+      this.#recordSilence();
       this.#handleFailure(new Error("the server does not answer keep-alives"));
     });
     this.#heartbeats = new HeartbeatMonitor(clock, () => {
-      this.#avoidNode(this.#activeUrl);
+      this.#recordSilence();
       // The phases of the heartbeats spread the dials of a node's devices, so they need no jitter.
       if (this.#dials.size === 0 && clock.getTime() >= this.#earliestDialTime) this.#startNextDial();
       this.#handleFailure(new Error("the server has sent no frame in time"));
@@ -227,6 +243,8 @@ export class Transport implements ConnectionListener {
   /** Postpones the next dial, as a closing server asks. */
   delayRedial(delay: number): void {
     this.#earliestDialTime = Math.max(this.#earliestDialTime, this.options.clock.getTime() + delay);
+    // A shorter delay concerns only one node.
+    if (delay > maxRedialInterval) this.#sweep.startedAt = this.#earliestDialTime;
     if (this.#redialTimer.isRunning) this.#scheduleDial();
   }
 
@@ -242,6 +260,7 @@ export class Transport implements ConnectionListener {
   /** Undoes `delayRedial`. */
   cancelRedialDelay(): void {
     this.#earliestDialTime = Math.min(this.#earliestDialTime, this.options.clock.getTime() + maxRedialInterval);
+    this.#sweep.startedAt = Math.min(this.#sweep.startedAt, this.options.clock.getTime());
     if (this.#redialTimer.isRunning) this.#scheduleDial();
   }
 
@@ -304,6 +323,7 @@ export class Transport implements ConnectionListener {
   #activateConnection(connection: Connection): void {
     this.active = connection;
     this.#unreadAt = undefined;
+    this.#silentSince = Infinity;
     this.#mayHaveLease = true;
     this.#silenceTimer.stop();
     this.#heartbeats.stop();
@@ -387,11 +407,14 @@ export class Transport implements ConnectionListener {
     };
     this.#silence.observeFrame(this.options.clock.getTime(), observed);
     if (connection.hasFragments) this.#silence.forgetTransferTime();
-    if (!frame.isUnsolicited) this.#unreadAt = undefined;
-    const remaining = this.#getRemainingTimeout(dates);
+    const isStale = frame.stamp !== undefined && this.#silence.isFrameStale(this.options.clock.getTime(), observed);
+    const leavesStall = this.#isStalled() && (frame.isUnsolicited || isStale);
+    if (!frame.isUnsolicited && !leavesStall) this.#unreadAt = undefined;
+    const remaining = leavesStall ? 0 : this.#getRemainingTimeout(dates);
     if (remaining > 0) this.#recordAnswer(frame.heartbeatIntervalMs);
     if (remaining < Infinity && (remaining > 0 || !this.failure)) this.#silenceTimer.start(Math.max(remaining, 0));
     this.#preconnectNextNode(dates);
+    this.#verifyProbe();
     this.#statedRedialInterval = Math.min(frame.redialIntervalMs * millisecond, maxStatedRedialInterval);
     this.#hasRedialPhase = false;
     if (this.#needsEcho) this.sendKeepAlive();
@@ -411,9 +434,18 @@ export class Transport implements ConnectionListener {
   }
 
   handleHeartbeat(connection: Connection, intervalMs: number): void {
-    if (connection !== this.active) return;
+    if (connection !== this.active || this.#isStalled()) return;
     this.#recordAnswer(intervalMs);
     this.#clearFailure();
+  }
+
+  #recordSilence(): void {
+    this.#silentSince = Math.min(this.#silentSince, this.options.clock.getTime());
+    this.#avoidNode(this.#activeUrl);
+  }
+
+  #isStalled(): boolean {
+    return this.options.clock.getTime() - this.#silentSince >= stallTimeout;
   }
 
   /** Ends the search for a better connection. */
@@ -423,6 +455,7 @@ export class Transport implements ConnectionListener {
     this.#heartbeats.recordInput(heartbeatIntervalMs);
     this.options.serverUrls.prefer(this.#activeUrl);
     this.#history = [];
+    this.#silentSince = Infinity;
     this.#silenceTimer.stop();
     this.#cancelDials();
     this.#standby?.close();
@@ -438,7 +471,8 @@ export class Transport implements ConnectionListener {
   }
 
   handleFragment(connection: Connection): void {
-    if (connection !== this.active) return;
+    if (connection !== this.active || this.#isStalled()) return;
+    this.#silentSince = Infinity;
     this.#silence.forgetTransferTime();
     this.#heartbeats.recordInput();
     this.#cancelDials();
@@ -480,6 +514,17 @@ export class Transport implements ConnectionListener {
     probeServer?.(`${this.#addMark(nextUrl)}/healthz`, signal, "no-cors", "include").catch(() => undefined);
   }
 
+  /** Probes a node that is known to run, once. A failure of later probes then means that the server is down. */
+  #verifyProbe(): void {
+    if (!this.options.isFirefox || this.#probeSupport !== "unknown") return;
+    this.#probeSupport = "unverified";
+    const signal = AbortSignal.timeout(redialTimeout / millisecond);
+    this.options.probeServer?.(`${this.#activeUrl}/healthz${this.#markQuery}`, signal, "cors").then(
+      () => (this.#probeSupport = "verified"),
+      () => undefined,
+    );
+  }
+
   #expectAnswer(): void {
     this.#keepAliveTimer.start(keepAliveInterval);
     if (this.active && !this.#silenceTimer.isRunning) this.#startSilenceTimer();
@@ -504,18 +549,36 @@ export class Transport implements ConnectionListener {
 
   #scheduleDial(): void {
     const delay = Math.max(this.#earliestDialTime - this.options.clock.getTime(), Math.random() * 250 * millisecond);
-    this.#redialTimer.start(delay);
+    this.#startRedialTimer(delay);
+  }
+
+  /** `delay` is that of the regular schedule, which the sweep may shorten. */
+  #startRedialTimer(delay: number): void {
+    const sweepDelay = this.#findSweepDial().at - this.options.clock.getTime();
+    this.#redialTimer.start(Math.min(delay, Math.max(sweepDelay, 0)));
+  }
+
+  #findSweepDial(): ReturnType<Sweep["findNextDial"]> {
+    const { clock, serverUrls } = this.options;
+    this.#sweep.resume(clock.getTime());
+    // The regular schedule dials an only URL in time, and a joiner must spare an overloaded server.
+    const isSpared = (url: string) =>
+      !this.#mayHaveLease && (this.#queuedDuration > 0 || [...this.#dials].some(({ nodeUrl }) => nodeUrl === url));
+    const urls = serverUrls.count === 1 ? [] : serverUrls.listUrls(this.#history);
+    return this.#sweep.findNextDial(urls.filter((url) => !isSpared(url)));
   }
 
   #startNextDial(): void {
     const { clock, serverUrls } = this.options;
-    const nodeUrl = serverUrls.getFirst(this.#history);
+    const { url: sweepUrl, at: sweepAt } = this.#findSweepDial();
+    const nodeUrl = sweepUrl && clock.getTime() >= sweepAt ? sweepUrl : serverUrls.getFirst(this.#history);
     this.#avoidNode(nodeUrl);
+    this.#sweep.recordDial(nodeUrl, clock.getTime());
     const hasUntriedUrl = !this.#history.includes(serverUrls.getFirst(this.#history));
     this.#earliestDialTime = clock.getTime() + (hasUntriedUrl ? 0 : ((1 + Math.random()) * maxRedialInterval) / 2);
     if (this.#mayHaveLease || this.#dialCount < Math.floor(serverUrls.count / 2))
-      this.#redialTimer.start(overlapInterval);
-    else this.#redialTimer.start(serverUrls.count > 1 ? failoverInterval : firstDialInterval);
+      this.#startRedialTimer(overlapInterval);
+    else this.#startRedialTimer(serverUrls.count > 1 ? failoverInterval : firstDialInterval);
     void this.#runDial(this.#dialCount++, nodeUrl, this.#addMark(nodeUrl));
   }
 
@@ -597,7 +660,11 @@ export class Transport implements ConnectionListener {
   #claimUnprobedDial(dial: Dial): boolean {
     const dueAt = this.#unprobedDialTimes.get(dial.serverUrl) ?? Infinity;
     if (dueAt === Infinity || !this.#isLateDial(dial)) {
-      return dial.index % unprobedDialPeriod < this.options.serverUrls.count;
+      const { count } = this.options.serverUrls;
+      // The sweep dials a server of more URLs more often.
+      const scale = Math.ceil(count / maxUnprobedDialCount);
+      const period = scale * unprobedDialPeriod[this.#probeSupport === "verified" ? "verified" : "unverified"];
+      return dial.index % period < Math.min(count, maxUnprobedDialCount);
     }
     if (dial.startedAt < dueAt) return false;
     this.#unprobedDialTimes.set(dial.serverUrl, dial.startedAt + maxHandshakeTimeout);
@@ -709,6 +776,7 @@ export class Transport implements ConnectionListener {
   }
 
   #cancelDials(): void {
+    this.#sweep.pause(this.options.clock.getTime());
     this.#redialTimer.stop();
     for (const dial of this.#dials) this.#cancelDial(dial);
   }

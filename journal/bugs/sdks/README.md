@@ -52,3 +52,6 @@
 - [A banned member could stay connected to LiveKit](livekit-participant-escapes-eviction.md)
 - [One failed request kept a browser from redeeming any guest link](failed-request-blocks-redemptions.md)
 - [Retried requests misjudged a failure of the token function](token-failures-in-retried-requests.md)
+- [Devices lost their memberships while they dialled stopped or hung nodes](redial-outlasts-the-grace-period.md)
+- [After an outage of minutes, Firefox reconnected up to 49 s late](firefox-redials-late.md)
+- [Frames from an outage cancelled a distant device's redial](old-frames-cancel-a-redial.md)

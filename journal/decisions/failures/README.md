@@ -45,3 +45,4 @@
 | [unsaved-restrictions](unsaved-restrictions.md) | A restriction succeeds only once it is saved |
 | [peer-backlog](peer-backlog.md) | Restrictions and renewals pass a slow server's backlog |
 | [ranking-two-copies](ranking-two-copies.md) | A duplicate proof is judged by the logs as they are now |
+| [dial-sweep](dial-sweep.md) | A device without a connection dials every URL within 5 s |

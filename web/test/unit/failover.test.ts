@@ -262,7 +262,12 @@ test("only a distant Firefox keeps a connection to the node that it would dial n
     [false, 0.9, 0],
   ] as const) {
     const hosts: string[] = [];
-    const probeServer = (url: string) => Promise.resolve(void hosts.push(new URL(url).host));
+    const modes: string[] = [];
+    const probeServer = (url: string, _signal: AbortSignal, mode: string) => {
+      if (mode === "cors") modes.push(mode);
+      else hosts.push(new URL(url).host);
+      return Promise.resolve();
+    };
     const serverUrls = new ServerUrls(options.serverUrl, ["https://b.example", "https://c.example"]);
     const { clock, sockets } = await startTransport({ isFirefox, probeServer, serverUrls });
     sockets[0]?.dispatchEvent(new Event("open"));
@@ -271,6 +276,7 @@ test("only a distant Firefox keeps a connection to the node that it would dial n
       sockets[0]?.deliverFrame({ stamp: { notBeforeUs: BigInt(clock.now - roundTrip * second) } });
     }
     const preconnectedHosts = [...hosts];
+    assert.equal(modes.length, isFirefox ? 1 : 0, "only Firefox verifies its probes, and only once");
     sockets[0]?.dispatchEvent(new Event("close"));
     await clock.advance(0.25 * second);
     assert.deepEqual(preconnectedHosts, Array(expectedCount).fill(new URL(sockets[1]?.url ?? "").host));
