@@ -40,7 +40,10 @@ Other servers' silences that a server stored under release 0.4 are not in its mi
 | --- | --- | --- |
 | The thirteen reproductions, on real processes | All fail | All pass |
 | A newcomer decrypts the speaker, with 100,000 events of a stopped server | 32 s | Within P5's 10 s |
-| `TestRestrictionSchedules` | 3 of 4 seeds fail | 150 further seeds pass |
+| `TestRestrictionSchedules` | 3 of 4 seeds fail | 1,000 further seeds pass |
+
+Of 12 seeds, 2 caught a planted omission of the mirrors' copy, 3 that of the offers, and 7 that of the erasure's exception.
+The reproduction of a banned moderator needs a success for a ban in a cut, which has since become "not saved yet". `TestBannedModeratorLiftsNoRestriction` has its case.
 
 Five real servers kept a ban and a silence of release 0.4 through a rolling upgrade, an erasure, a wipe, and a replay of the new log by release 0.4.
 
