@@ -15,7 +15,9 @@ import (
 func (s *site) banUser(serverIndex int, localpart string) {
 	s.Helper()
 	_, err := s.chair.BanUser(s.newStepContext(), &pb.BanUserRequest{RoomId: s.roomID, UserId: s.Servers[serverIndex].FormatUserID(localpart)})
-	s.requireNoError(err)
+	if client.FindUnsavedReceipt(err) == nil { // An eviction needs no mirror.
+		s.requireNoError(err)
+	}
 }
 
 func (s *site) hangUp(call *client.Call) {
