@@ -46,3 +46,12 @@ and only a run's own later record can lower the count.
 | --- | --- |
 | One of two or three servers is down, or two of a server's three mirrors | No restriction succeeds, and no link with `max_uses` issues a token. Creating and opening a hall, links without a limit, admissions, `GiveFloor`, promotions, joins and hang-ups succeed. |
 | Healthy mirrors | Two write values for each restriction. A link with `max_uses` takes one more commit, and one more round trip to the mirrors if the log is not on them yet. |
+
+These are the medians of 40 serial requests to one of three servers on loopback, in three alternating runs on four cores of a shared machine.
+
+| Request | Release 0.4 | Now | Slowest, 0.4 and now |
+| --- | --- | --- | --- |
+| `BanUser` | 4.1, 3.5, 3.7 ms | 4.5, 4.1, 4.2 ms | 6.6 and 9.6 ms |
+| `RedeemGuestLink` with `max_uses` | 3.8, 3.2, 3.5 ms | 14.1, 13.4, 14.0 ms | 36.5 and 21.1 ms |
+
+The redemption's 10 ms equal the least interval between two pushes to a mirror.
