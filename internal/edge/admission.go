@@ -33,6 +33,8 @@ const (
 	coreRetryDelay = 200 * time.Millisecond
 	// peerJoinSpacing is the least time between two joins to the rooms that are shared with an overloaded peer.
 	peerJoinSpacing = 20 * time.Millisecond
+	// maxPeerDelayAge is the age from which a join no longer waits for such a peer. P5: 1 s + maxRetryDelay with a jitter of a half + maxJoinDelay < 10 s.
+	maxPeerDelayAge = time.Second
 
 	overloadCheckInterval = 250 * time.Millisecond
 	// overloadLinger is how long after the last shed join or late write the edge counts as overloaded.
@@ -65,7 +67,7 @@ func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxJoinDelay)
 	defer cancel()
-	isPeerReady := overloadedPeer == nil || e.waitForPeer(ctx, overloadedPeer)
+	isPeerReady := overloadedPeer == nil || time.Duration(join.AgeMs)*time.Millisecond >= maxPeerDelayAge || e.waitForPeer(ctx, overloadedPeer)
 	if !isPeerReady {
 		return e.shedJoin("server %s, which is in room %s, is overloaded", overloadedPeer.name, join.RoomId)
 	}

@@ -117,6 +117,28 @@ func TestOverloadedPeerSlowsOnlyTheRoomsThatItShares(t *testing.T) {
 	}
 }
 
+// P5.
+func TestOverloadedPeerShedsNoJoinThatHasWaited(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		c.addDevice("a")
+		c.addDevice("b")
+		c.servers["a"].applyBatch(&pb.CoreBatch{Renewals: []*pb.ServerRenewal{{ServerName: "b", IsOverloaded: true}}})
+		var joiners sync.WaitGroup
+		for range 100 {
+			joiner := c.newDevice("a", true)
+			joiner.openSession()
+			join := joiner.newJoin(false)
+			join.AgeMs = 1000
+			joiners.Go(func() {
+				if err := joiner.session.AdmitJoin(c.Context(), join); err != nil {
+					c.Errorf("a join of the age of 1 s failed: %v", err)
+				}
+			})
+		}
+		joiners.Wait()
+	})
+}
+
 func TestFloodOfKeepAlivesCausesFewWrites(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
 		d := c.addDevice("a")
