@@ -84,6 +84,7 @@ func (n *Node) saveLog(batch *store.Batch, needsSync bool) error {
 	if err := n.options.Store.Apply(batch); err != nil || !needsSync {
 		return err
 	}
+	n.log.syncedCommitIndex = n.log.state.CommitIndex // A failure ends Run.
 	return n.options.Store.Sync()
 }
 

@@ -55,6 +55,7 @@ type Leadership struct {
 	proposedCount, appliedCount   uint64
 	readCount, confirmedReadCount uint64
 	waiters                       []waiter
+	slowCommits                   slowCommits
 	// heartbeatAnswers has the messages that deferHeartbeatAnswer has kept, by node ID.
 	heartbeatAnswers map[uint64]*raftpb.Message
 }
@@ -62,7 +63,9 @@ type Leadership struct {
 // waiter is a call of Commit or Confirm, which returns when the counts have been reached.
 type waiter struct {
 	entryCount, readCount uint64
-	done                  chan struct{}
+	// proposedAt is zero unless the call has proposed an entry.
+	proposedAt clock.Time
+	done       chan struct{}
 }
 
 func (n *Node) startLeadership() {
@@ -127,7 +130,7 @@ func (l *Leadership) Confirm() error { return l.awaitQuorum(false) }
 func (l *Leadership) awaitQuorum(includesWrites bool) error {
 	done := make(chan struct{})
 	select {
-	case l.node.inputs <- func() error { return l.addWaiter(includesWrites, done) }:
+	case l.node.inputs <- func() error { return l.addWaiters(includesWrites, done) }:
 	case <-l.ctx.Done():
 	}
 	select {
@@ -138,22 +141,30 @@ func (l *Leadership) awaitQuorum(includesWrites bool) error {
 	}
 }
 
-func (l *Leadership) addWaiter(includesWrites bool, done chan struct{}) (err error) {
+func (l *Leadership) addWaiters(includesWrites bool, signals ...chan struct{}) (err error) {
 	if l.node.getLeadership() != l {
 		return nil
 	}
-	added, hasProposed := waiter{done: done}, false
+	if includesWrites && l.isHoldingProposals() {
+		l.slowCommits.held = append(l.slowCommits.held, signals...)
+		return nil
+	}
+	added, hasProposed := waiter{}, false
 	if includesWrites {
 		hasProposed, err = l.proposeWrites()
 		added.entryCount = l.proposedCount
 	}
 	// A quorum that stores a new entry confirms the leader. An entry that was proposed before the call does not.
-	if !hasProposed {
+	if hasProposed {
+		added.proposedAt = l.node.options.Clock.Now()
+	} else {
 		l.readCount++
 		added.readCount = l.readCount
 		l.node.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readCount))
 	}
-	l.waiters = append(l.waiters, added)
+	for _, added.done = range signals {
+		l.waiters = append(l.waiters, added)
+	}
 	return err
 }
 
@@ -179,6 +190,7 @@ func (l *Leadership) recordReads(reads []raft.ReadState) {
 // releaseEntries removes entries that the database has applied from the overlay, and wakes the waiters that are
 // satisfied.
 func (l *Leadership) releaseEntries(entries []*raftpb.Entry) {
+	previousCount := l.appliedCount
 	for _, entry := range entries {
 		if hasWrites(entry) {
 			l.overlay.ReleaseEntry()
@@ -190,6 +202,12 @@ func (l *Leadership) releaseEntries(entries []*raftpb.Entry) {
 		if isOver {
 			close(next.done)
 		}
+		if isOver && next.proposedAt != 0 {
+			l.slowCommits.isSlow = l.node.options.Clock.Now().Sub(next.proposedAt) >= minSlowCommitDuration
+		}
 		return isOver
 	})
+	if l.appliedCount > previousCount {
+		l.scheduleHeldProposal()
+	}
 }

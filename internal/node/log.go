@@ -20,6 +20,8 @@ import (
 type raftLog struct {
 	store *store.Store
 	state *pb.NodeState
+	// syncedCommitIndex is the commit index that the last fsync of Run has stored.
+	syncedCommitIndex uint64
 	// readError is set once Entries has found the stored log damaged, at which Raft panics.
 	readError error
 }

@@ -269,8 +269,10 @@ func (n *Node) tick() error {
 	if l := n.getLeadership(); l != nil && !n.transferLeadershipOnProblem() {
 		n.reconcileMembers()
 		// A write that nobody syncs must not stay in memory.
-		if _, err := l.proposeWrites(); err != nil {
-			return err
+		if !l.isHoldingProposals() {
+			if _, err := l.proposeWrites(); err != nil {
+				return err
+			}
 		}
 	}
 	if n.tickCount%heartbeatTickCount == 0 {

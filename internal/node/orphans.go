@@ -16,10 +16,14 @@ func (n *Node) runCommitSyncs() {
 	var previousIndex, syncedIndex uint64
 	for n.options.Clock.Sleep(n.ctx, tickInterval) == nil {
 		var commitIndex uint64
-		if n.call(n.ctx, func() error { commitIndex = n.log.state.CommitIndex; return nil }) != nil {
+		var isSynced bool
+		if n.call(n.ctx, func() error {
+			commitIndex, isSynced = n.log.state.CommitIndex, n.log.state.CommitIndex == n.log.syncedCommitIndex
+			return nil
+		}) != nil {
 			return
 		}
-		if commitIndex == previousIndex && commitIndex != syncedIndex && n.options.Store.Sync() == nil { // A failure ends Run.
+		if commitIndex == previousIndex && commitIndex != syncedIndex && !isSynced && n.options.Store.Sync() == nil { // A failure ends Run.
 			syncedIndex = commitIndex
 		}
 		previousIndex = commitIndex

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A round that has waited for an fsync of at least minSlowSyncDuration starts syncDelay after it.
+// No round starts within syncDelay after an fsync of at least minSlowSyncDuration.
 const (
 	minSlowSyncDuration = 500 * time.Millisecond
 	syncDelay           = 25 * time.Millisecond
@@ -17,13 +17,14 @@ type syncGroup struct {
 	mutex sync.Mutex
 	// running is the round whose fsync runs, and next the one that callers still join. Either may be nil.
 	running, next *syncRound
+	// delayedUntil is the end of the last syncDelay.
+	delayedUntil time.Time
 }
 
 type syncRound struct {
-	// done is closed when err and duration are valid.
-	done     chan struct{}
-	err      error
-	duration time.Duration
+	// done is closed when err is valid.
+	done chan struct{}
+	err  error
 }
 
 // runShared returns the result of a call of runSync that began after this call.
@@ -39,18 +40,23 @@ func (g *syncGroup) runShared(runSync func() error) error {
 	g.mutex.Unlock()
 
 	if previous != nil {
-		if <-previous.done; previous.duration >= minSlowSyncDuration {
-			time.Sleep(syncDelay)
-		}
+		<-previous.done
 	}
 	g.mutex.Lock()
+	if delay := time.Until(g.delayedUntil); delay > 0 {
+		g.mutex.Unlock()
+		time.Sleep(delay)
+		g.mutex.Lock()
+	}
 	g.running, g.next = round, nil
 	g.mutex.Unlock()
 
 	startedAt := time.Now()
 	round.err = runSync()
-	round.duration = time.Since(startedAt)
 	g.mutex.Lock()
+	if time.Since(startedAt) >= minSlowSyncDuration {
+		g.delayedUntil = time.Now().Add(syncDelay)
+	}
 	g.running = nil
 	g.mutex.Unlock()
 	close(round.done)

@@ -155,6 +155,27 @@ func TestSlowDisksElectALeaderAndKeepTheCall(t *testing.T) {
 	}
 }
 
+// P5, P6: both the core and the mirror of another server's log have writes all the time.
+func TestSlowDisksKeepTheCallUnderSteadyWrites(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		callRoomID := f.roomID
+		f.createRoom()
+		var leavers []*device
+		for index := range 80 {
+			leavers = append(leavers, f.startDevice(deviceOptions{server: index % 2, id: fmt.Sprint("leaver", index), isListener: true}).waitJoined())
+		}
+		f.roomID = callRoomID
+		for _, node := range f.nodes {
+			defer node.BeginDiskFault(DiskFault{SyncDelay: 2 * time.Second})()
+		}
+		for _, leaver := range leavers {
+			go func() { _, _ = leaver.Leave(f.Context()) }() // Only its write matters.
+			f.requireThroughout(500*time.Millisecond, func() error { return verifyMedia(f.devices, f.devices) })
+		}
+		f.requireSameMembership(f.devices...)
+	})
+}
+
 func TestStatusHasTheProblemOfANode(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		for _, node := range f.nodes[1:] {

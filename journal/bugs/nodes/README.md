@@ -49,6 +49,7 @@
 - [A node that was rolled back to release 0.2 exited when it was elected](rolled-back-node-exits-when-elected.md)
 - [A slow replay enforced a lifted ban after a concurrent or remote join](slow-replay-enforces-a-lifted-ban.md)
 - [A failed read of the Raft log crashed the node](specs-raft-read-error-panic.md)
+- [With an fsync of 2 s, all calls were muted, and other servers removed the live members](slow-disks-mute-calls.md)
 - [With fsyncs of over 2 s, no leader was ever elected](specs-slow-disk-no-election.md)
 - [Two nodes on different branches of the log gave a false reason for their wait](two-branches-without-a-majority.md)
 - [After the removal of one of three nodes, neither other node could start](two-nodes-cannot-restart.md)

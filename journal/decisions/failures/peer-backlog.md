@@ -11,6 +11,12 @@ A [banned device decrypted](../../bugs/overload/ban-behind-a-backlog.md) for 40 
 
 **Result.** On real processes with that load, one run of each script had no violation of any rule. The origin kept its 2,300 updates a second, and the lockout took 8.4 s.
 
+| One run each | Result |
+| --- | --- |
+| 300 joins and leaves a second, against 7% of a core | No violation, and equal histories afterwards |
+| The origin runs release 0.4 | No removal, and a lockout of 10.0 s. The link was replaced three times in 50 s, and 225 frames failed (P5) |
+| The receiver runs release 0.4 | Its faults remain: keys were used up to 20 s after the bans, and it removed the live members. Its credit comes only after each 2 MiB, which is over 10 s of its work |
+
 ## Rejected
 
 | Option | Why not |
