@@ -79,6 +79,9 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 
 func (l *EdgeLink) handleInput(input *pb.SessionInput, writtenAt clock.Time, part *prefetchedPart) {
 	request := input.GetRequest()
+	if beforeJoin := l.engine.options.BeforeJoin; beforeJoin != nil && request.GetJoin() != nil {
+		beforeJoin()
+	}
 	if userID := l.edge.FindUserID(input.Session); request != nil && userID != "" {
 		if err := l.engine.admitInput(userID, getRequestKind(request)); err != nil {
 			l.edge.RefuseRequest(input.Session, request.RequestId, err)

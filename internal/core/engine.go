@@ -98,6 +98,8 @@ type Options struct {
 	DescribeRequest func(ctx context.Context) (userID, procedure string)
 	// AdoptionDelay is zero outside the simulation, where it stands for the time that a large server needs to reach a deferred room.
 	AdoptionDelay time.Duration
+	// BeforeJoin is nil outside the simulation, where it takes the time that a slow event loop needs for a Join.
+	BeforeJoin func()
 	// GraphTuning is nil outside tests and the simulation.
 	GraphTuning *graph.Tuning
 	Limits      Limits

@@ -162,7 +162,11 @@ func releasePins(pins []joinPin) {
 // addMissingBaseline gives an Expiry from before release 0.3 the parents of its leave, which are the heads of that time, as its
 // baseline. It must not run in an iteration. After a failure the baseline stays empty, which admits no removed device.
 func (e *Engine) addMissingBaseline(roomID string, deviceKey event.MembershipID) {
-	expiry, _ := e.options.Store.GetRowCache().FindExpiry(deviceKey[:])
+	var expiry *pb.Expiry
+	_ = e.options.Store.RunRead(func() (err error) {
+		expiry, err = e.options.Store.GetRowCache().FindExpiry(deviceKey[:])
+		return err
+	})
 	isOld := len(expiry.GetControlParents()) == 0 || expiry.FirstJoin != nil
 	if len(expiry.GetMembershipId()) != len(deviceKey) || !isOld || len(expiry.ObservedHeads)+len(expiry.FirstJoin.GetPrecedingEventIds()) > 0 {
 		return

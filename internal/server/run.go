@@ -365,6 +365,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		Panics:            &s.panics,
 		DescribeRequest:   describeRequest,
 		AdoptionDelay:     s.AdoptionDelay,
+		BeforeJoin:        s.BeforeJoin,
 		GraphTuning:       s.GraphTuning,
 		HasOtherNodes:     r.leadership != nil,
 		IsAwaitingNode:    r.isAwaitingNode,

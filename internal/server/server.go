@@ -77,6 +77,8 @@ type Options struct {
 	Directory *directory.Holder
 	// AdoptionDelay is that of core.Options.
 	AdoptionDelay time.Duration
+	// BeforeJoin is that of core.Options.
+	BeforeJoin func()
 	// BeforeApply is that of store.Options.
 	BeforeApply func(size, rowCount int)
 	// BeforeReplication is nil outside the simulation, where it takes the time that a slow processor needs for size bytes of a peer's lane.

@@ -14,32 +14,6 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// joinPairs fills callCount calls with two senders of server A each, which use its nodes in turn.
-func (f *fixture) joinPairs(callCount int) (pairs [][]*device) {
-	for callIndex := range callCount {
-		f.createRoom()
-		var pair []*device
-		for index := range 2 {
-			number := 2*callIndex + index
-			pair = append(pair, f.startDevice(deviceOptions{id: fmt.Sprint("member", number), nodeIndex: number % len(f.Servers[serverA].Nodes)}))
-		}
-		pairs = append(pairs, pair)
-	}
-	f.waitUntil(time.Minute, verifyPairs(pairs))
-	return pairs
-}
-
-func verifyPairs(pairs [][]*device) func() error {
-	return func() error {
-		for _, pair := range pairs {
-			if err := verifyMedia(pair, pair); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-}
-
 // P5: the limit is below one packet for each device and second, because the simulation saves the packets of TLS.
 func TestRestartUnderAShortPacketBudgetMutesNobody(t *testing.T) {
 	simulateRoom(t, 1, func(f *fixture) {

@@ -17,6 +17,7 @@
 - [A resume mark can be replayed (K20)](replayed-resume-mark.md)
 - [A pipelined `is_resume` skipped the connection count of the other nodes](resume-skips-connection-count.md)
 - [A server that took resumes slowly evicted the devices that waited](slow-resumes.md)
+- [A server panicked when it stopped during a storm of rejoins](stop-during-rejoins-panics.md)
 - [A suspended user's refused writes grew the mirror log](suspended-writes-grow-the-log.md)
 - [A device without a resume mark lost its membership in an overload](unmarked-device-in-overload.md)
 - [Reconnections that no fault explains](unplanned-reconnections.md)

@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/server"
+	"github.com/rollcall/rollcall/test/slow"
+)
+
+// stormFixture is a server whose devices rejoin at once.
+type stormFixture struct {
+	*fixture
+	// rejoiners are 150 pairs, each in a call of its own. bystander has stayed connected.
+	rejoiners []*device
+	bystander *device
+	// joinCount counts the Join requests that have reached the event loop since the heal.
+	joinCount *atomic.Int64
+}
+
+// simulateRejoinStorm cuts off the rejoiners until their leases have fired, and runs test from the heal on. The event loop
+// then needs joinDuration for each Join.
+func simulateRejoinStorm(t *testing.T, joinDuration time.Duration, test func(stormFixture)) {
+	simulateRoom(t, 1, func(f *fixture) {
+		var isSlow atomic.Bool
+		var joinCount atomic.Int64
+		home := f.Servers[serverA]
+		home.editOptions = func(options *server.Options) {
+			options.BeforeJoin = func() {
+				if joinCount.Add(1); isSlow.Load() {
+					time.Sleep(joinDuration)
+				}
+			}
+		}
+		f.restartServer(serverA, nil)
+		time.Sleep(limits.GracePeriod)
+		bystander := f.join(serverA, "bystander")
+		members := slices.Concat(f.joinPairs(150)...)
+		for _, member := range members {
+			member.disconnect()
+		}
+		time.Sleep(limits.LeaseDelay + 10*time.Second)
+		joinCount.Store(0)
+		isSlow.Store(true)
+		defer isSlow.Store(false)
+		f.Network.HealAll()
+		test(stormFixture{f, members, bystander, &joinCount})
+	})
+}
+
+// The edge's last batch outlasts the run, and its rejoins then read a closed store.
+func TestStopDuringARejoinStormDoesNotPanic(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateRejoinStorm(t, 50*time.Millisecond, func(f stormFixture) {
+		time.Sleep(15 * time.Second)
+		home := f.Servers[serverA]
+		home.Terminate()
+		home.editOptions = nil
+		f.requireNoError(home.Start())
+		f.waitUntil(30*time.Second, verifyPairs(slices.Collect(slices.Chunk(f.rejoiners, 2))))
+	})
+}
+
+// joinPairs fills callCount calls with two senders of server A each, which use its nodes in turn.
+func (f *fixture) joinPairs(callCount int) (pairs [][]*device) {
+	for callIndex := range callCount {
+		f.createRoom()
+		var pair []*device
+		for index := range 2 {
+			number := 2*callIndex + index
+			pair = append(pair, f.startDevice(deviceOptions{id: fmt.Sprint("member", number), nodeIndex: number % len(f.Servers[serverA].Nodes)}))
+		}
+		pairs = append(pairs, pair)
+	}
+	f.waitUntil(time.Minute, verifyPairs(pairs))
+	return pairs
+}
+
+func verifyPairs(pairs [][]*device) func() error {
+	return func() error {
+		for _, pair := range pairs {
+			if err := verifyMedia(pair, pair); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
