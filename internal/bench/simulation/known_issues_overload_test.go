@@ -1,0 +1,236 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/cpu"
+	"github.com/rollcall/rollcall/internal/server"
+)
+
+var omitsTrigger = flag.Bool("omit-trigger", false, "leave out the trigger of each known issue that supports it, whose test must then pass")
+
+// getJoinDuration returns duration, or zero with -omit-trigger.
+func getJoinDuration(duration time.Duration) time.Duration {
+	if *omitsTrigger {
+		return 0
+	}
+	return duration
+}
+
+// countUnjoined returns how many of devices are not in the phase Joined.
+func countUnjoined(devices []*device) int {
+	return len(slices.DeleteFunc(slices.Clone(devices), func(d *device) bool { return d.verifyResumed() == nil }))
+}
+
+// P3, P5, P6: a refused resume and a rejoin for each device need 30 s of the event loop.
+func TestRejoinStormDrainsAtTheRateOfTheEventLoop(t *testing.T) {
+	simulateRejoinStorm(t, getJoinDuration(50*time.Millisecond), func(f stormFixture) {
+		time.Sleep(time.Minute)
+		if count := countUnjoined(f.rejoiners); count > 0 {
+			f.Errorf("%d devices have not rejoined after %d requests, and the first has the error: %v", count, f.joinCount.Load(), f.rejoiners[0].GetState().Err)
+		}
+	})
+}
+
+// P6: the bystander sends a keep-alive every 4 s.
+func TestKeepAlivesPassTheJoinsOfOtherDevices(t *testing.T) {
+	simulateRejoinStorm(t, getJoinDuration(100*time.Millisecond), func(f stormFixture) {
+		time.Sleep(2 * time.Minute)
+		f.requireSameMembership(f.bystander)
+	})
+}
+
+// P8: the other two nodes are idle.
+func TestJoinerLeavesAStarvedNode(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		starved, startedAt := f.nodes[1], time.Now()
+		starved.editOptions = func(options *server.Options) {
+			options.ReadCPUUsage = func() cpu.Usage { return cpu.Usage{Time: time.Since(startedAt), Capacity: 1} }
+		}
+		starved.Crash()
+		f.requireNoError(starved.Start())
+		time.Sleep(limits.GracePeriod)
+		if !*omitsTrigger {
+			f.runUntilCleanup(func(ctx context.Context) {
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					starved.host.Pause()
+					time.Sleep(200 * time.Millisecond)
+					starved.host.Resume()
+				}
+			})
+		}
+		time.Sleep(20 * time.Second)
+		var joiners []*device
+		for index := range 20 {
+			joiners = append(joiners, f.startDevice(deviceOptions{nodeIndex: 1, id: fmt.Sprint("joiner", index)}))
+		}
+		time.Sleep(limits.ConvergenceTimeout)
+		f.joinNode(2, "other")
+		for _, joiner := range joiners {
+			if state := joiner.GetState(); state.Phase != client.Joined {
+				f.Fatalf("%d joiners still wait after 10 s: %v", countUnjoined(joiners), state.Err)
+			}
+		}
+	})
+}
+
+// P1, P3, P6: the server may send one packet a second for each device.
+func TestDevicesResumeInTimeAfterADiskLossUnderAPacketLimit(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		members := slices.Concat(f.joinPairs(150)...)
+		if !*omitsTrigger {
+			f.Servers[serverA].identity.Config.Limits.MaxPacketsPerSecond = 200
+		}
+		f.restartServer(serverA, (*Server).WipeData)
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(limits.ConvergenceTimeout))
+		time.Sleep(limits.ConvergenceTimeout)
+		listed := f.listWatchedDevices(serverA)
+		time.Sleep(time.Minute)
+		f.requireSameMembership(members...)
+		if len(listed) != len(members) {
+			f.Errorf("10 s after the start, the rosters had %d of the %d live members", len(listed), len(members))
+		}
+	})
+}
+
+// P3: the leave is in a batch that the lost leader has not committed.
+func TestJoinerAfterAFailoverGetsNoLeaver(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		leaver := f.join(serverB, "leaver")
+		for _, node := range f.nodes {
+			f.Network.SetConditions(node.Name, f.Servers[serverB].Name, memnet.Conditions{Latency: 100 * time.Millisecond})
+		}
+		time.Sleep(time.Second)
+		var repairs []func()
+		for _, node := range f.nodes {
+			repairs = append(repairs, node.BeginDiskFault(DiskFault{SyncDelay: 8 * time.Second}))
+		}
+		f.startDevice(deviceOptions{id: "first"}) // Its commit stalls, so the leave waits in the next batch.
+		time.Sleep(200 * time.Millisecond)
+		f.runUntilCleanup(func(ctx context.Context) { _, _ = leaver.Leave(ctx) }) // The receipt waits for the stalled mirror.
+		var joiners []*device
+		for index := range 14 {
+			joiners = append(joiners, f.startDevice(deviceOptions{nodeIndex: 1 + index%2, id: fmt.Sprint("joiner", index)}))
+			time.Sleep(500 * time.Millisecond)
+		}
+		if !*omitsTrigger {
+			f.findLeaderNode().Crash()
+		}
+		for _, repair := range repairs {
+			repair()
+		}
+		time.Sleep(limits.ConvergenceTimeout)
+		for _, joiner := range joiners {
+			f.requireNoError(joiner.verifyResumed())
+			if joiner.countChanges(client.MemberAdded, leaver.id) > 0 {
+				f.Fatalf("device %s added a member over 7 s after its leave", joiner.id)
+			}
+		}
+	})
+}
+
+// P6: the device moves to the restarted node, and sends it a keep-alive every 4 s. No leader lasts until its first commit.
+func TestLiveDeviceOfARestartedNodeStaysListedWhileNothingCommits(t *testing.T) {
+	simulateDeviceNodes(t, func(f *nodeFixture) {
+		live, restarted := f.devices[3], f.nodes[3]
+		for _, node := range f.nodes {
+			if node != restarted {
+				f.Network.Cut(live.hostName, node.Name)
+			}
+		}
+		if !*omitsTrigger {
+			time.AfterFunc(time.Second, func() {
+				restarted.Crash()
+				f.requireNoError(restarted.Start())
+			})
+		}
+		f.runVoterFailoverSeries(0, limits.LapseDelay+2*time.Second)
+		time.Sleep(limits.LeaseDelay)
+		for _, observer := range f.devices {
+			if observer.countChanges(client.MemberRemoved, live.id) > 0 {
+				f.Fatalf("device %s has removed the live member", observer.id)
+			}
+		}
+	})
+}
+
+// P3: either roster would do. Server C needs over 10 s for the dead server's history.
+func TestServerThatEntersAfterACrashAgreesOnTheRoster(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		f.cutServer(serverC) // It would otherwise mirror the whole history.
+		b := f.join(serverB, "b")
+		if !*omitsTrigger {
+			f.churnDevices(serverA, 3000)
+		}
+		f.join(serverA, "a")
+		time.Sleep(limits.ConvergenceTimeout)
+		f.Servers[serverA].CutPower()
+		f.degradeLinks(serverC, slowLink)
+		f.Network.HealAll()
+		c := f.join(serverC, "c")
+		time.Sleep(limits.ConvergenceTimeout)
+		if !slices.Equal(b.listRoster(), c.listRoster()) {
+			f.Errorf("the rosters disagree 10 s after the entry: %v and %v", b.listRoster(), c.listRoster())
+		}
+	})
+}
+
+// P5: the senders and the receiver have resumed. Each round meets another phase of the senders' rotations.
+func TestRestartWithASilentDeviceLosesNoFrame(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		var senders, listeners []*device
+		for index := range 16 {
+			senders = append(senders, f.join(serverA, fmt.Sprint("sender", index)))
+		}
+		for index := range 130 {
+			listeners = append(listeners, f.startDevice(deviceOptions{id: fmt.Sprint("listener", index), isListener: true}).waitJoined())
+		}
+		receivers := listeners[len(listeners)-1:]
+		visitorClient := f.newClient(serverB, "visitor")
+		f.runUntilCleanup(func(ctx context.Context) {
+			for ctx.Err() == nil {
+				call, err := visitorClient.StartJoin(f.roomID, client.JoinOptions{})
+				if err != nil {
+					f.Error(err)
+					return
+				}
+				time.Sleep(500 * time.Millisecond)
+				_, _ = call.Leave(ctx) // It fails only at the end of the test.
+				call.Close()
+			}
+		})
+		time.Sleep(11 * time.Second)
+		for round := range 10 {
+			if !*omitsTrigger {
+				listeners[round].Close()
+			}
+			f.Servers[serverA].Terminate()
+			time.Sleep(3 * time.Second)
+			f.requireNoError(f.Servers[serverA].Start())
+			time.Sleep(3 * time.Second)
+			if count := countUnjoined(slices.Concat(senders, receivers)); count > 0 {
+				f.Fatalf("%d devices have not resumed 3 s after the start", count)
+			}
+			for range 120 {
+				if err := verifyMedia(senders, receivers); errors.Is(err, client.ErrMissingKey) {
+					f.Fatalf("between resumed devices, in round %d: %v", round, err)
+				} else {
+					f.requireNoError(err)
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+			time.Sleep(6*time.Second + time.Duration(round)*1100*time.Millisecond)
+		}
+	})
+}
