@@ -20,7 +20,8 @@ const (
 	KnockPollTimeout = 10 * time.Second
 	KnockLease       = 25 * time.Second
 	// MaxRoomKnockCount bounds the knocks of one server's users in one room, and MaxServerKnockCount those in all rooms.
-	MaxRoomKnockCount   = MaxCallSize
+	// One account's share of a room is 20,000.
+	MaxRoomKnockCount   = 25_000
 	MaxServerKnockCount = 4 * MaxRoomKnockCount
 	// MaxKnockDecisionCount bounds one pb.KnockDecisions, and so one iteration of the core.
 	MaxKnockDecisionCount = 2048

@@ -64,7 +64,12 @@ func (a Attendance) FollowsGuestBan(userID string, parentIDs [][]byte) bool {
 func (a Attendance) IsEligible(userID string) bool {
 	g := a.Graph
 	return a.IsAttendee(userID) &&
-		(g.GetEnforcedJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC || g.GetMembership(userID) == membershipInvite || a.isKeptBy(g.keys.At(joinRulesKey).current, userID))
+		(g.GetEnforcedJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC || g.GetMembership(userID) == membershipInvite || a.IsKeptByLock(userID))
+}
+
+// IsKeptByLock reports whether the winning join rules list userID.
+func (a Attendance) IsKeptByLock(userID string) bool {
+	return a.isKeptBy(a.Graph.keys.At(joinRulesKey).current, userID)
 }
 
 // keptAttendee has the hashes of an attendee's server name and user ID. A server can choose IDs until one has a listed hash,

@@ -72,6 +72,11 @@ func (g *Graph) checkRules(checked *action, auth authEvents, isVersion3 bool) er
 		senderMembership: g.nodes.At(auth[authSender]).getMembership(),
 		targetMembership: g.nodes.At(auth[authTarget]).getMembership(),
 	}
+	if checked.assumesJoinedSender {
+		if rules.senderMembership = membershipJoin; checked.keyName == checked.sender {
+			rules.targetMembership = membershipJoin
+		}
+	}
 	if checked.membership == membershipJoin {
 		rules.joinRule, rules.isKeptByLock = g.readJoinRule(auth[authJoinRules]), Attendance{g}.isKeptBy(auth[authJoinRules], checked.sender)
 	}

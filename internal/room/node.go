@@ -154,6 +154,8 @@ type action struct {
 	membership    pb.RoomMembership
 	content       any
 	followsCreate bool
+	// assumesJoinedSender is set only by AuthorizeAfterJoin.
+	assumesJoinedSender bool
 	// Only describeBody sets these: intentUserID for kindPowerLevels, and roomVersion to event.GetRequiredVersion, or for kindCreate as stated.
 	intent       pb.Intent
 	intentUserID string

@@ -34,6 +34,14 @@ func (g *Graph) Authorize(body *pb.Event) error {
 	return err
 }
 
+// AuthorizeAfterJoin is Authorize in the state that a join of the sender would cause.
+func (g *Graph) AuthorizeAfterJoin(body *pb.Event) error {
+	checked := describeBody(body)
+	checked.assumesJoinedSender = true
+	_, err := g.authorizeCurrent(&checked)
+	return err
+}
+
 // Prepare authorises a local control event and completes it for signing. It sets ControlParents so
 // that every server accepts the event. It also raises CreatedAtMs above that of the replaced event,
 // because state resolution orders the two by their timestamps whenever a fork still holds the older

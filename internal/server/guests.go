@@ -29,7 +29,7 @@ type requestRate struct {
 var (
 	linkRedemptionRate   = requestRate{"redemptions of one guest link", 200, 4000}
 	serverRedemptionRate = requestRate{"redemptions of guest links", 1000, 20_000}
-	// knockRate lets limits.MaxRoomKnockCount users renew their knocks twice over.
+	// knockRate lets one account's share of limits.MaxRoomKnockCount renew their knocks twice over.
 	knockRate = requestRate{"knocks", 5000, limits.MaxRoomKnockCount}
 )
 
@@ -55,6 +55,25 @@ func (t *rateTable) admitRequest(rate requestRate, key string, now clock.Time) e
 	return nil
 }
 
+// admitShare charges a request to its sponsor's share of rate, and then to rate. The requests of ended links have an equal share of
+// their own, and use none of rate.
+func (t *rateTable) admitShare(rate requestRate, payer sponsor, now clock.Time) error {
+	share := requestRate{rate.subject + " for one account and its guests", limits.GetShare(rate.perSecond), limits.GetShare(rate.burst)}
+	if payer.hasLinkEnded {
+		share.subject = rate.subject + " for the ended links of one account"
+	}
+	if err := t.admitRequest(share, payer.userID, now); err != nil || payer.hasLinkEnded {
+		return err
+	}
+	return t.admitRequest(rate, "", now)
+}
+
+// sponsor is the account to which a request is charged. userID is empty for a link that is deleted.
+type sponsor struct {
+	userID       string
+	hasLinkEnded bool
+}
+
 // guestService implements GuestService.
 type guestService struct {
 	*server
@@ -63,6 +82,32 @@ type guestService struct {
 
 func newGuestService(s *server) guestService {
 	return guestService{s, &rateTable{allowances: map[[2]string]clock.Allowance{}}}
+}
+
+// admitLinkRequest charges a request by a link's holder to its creator. It reads outside the core, whose load the rates bound.
+func (s guestService) admitLinkRequest(rate requestRate, roomID, linkID string) error {
+	current, err := s.getRun()
+	if err != nil {
+		return err
+	}
+	var link *pb.GuestLinkRecord
+	err = current.store.RunRead(func() (err error) {
+		link, err = store.GuestRows{Store: current.store}.FindLink(roomID, linkID)
+		return err
+	})
+	if err != nil { // The core's answer names the cause.
+		link = nil
+	}
+	hasEnded := link.GetIsRevoked() || link.GetExpiresAtMs() <= s.Clock.WallTime().UnixMilli() || link.MaxUses != 0 && link.UseCount >= link.MaxUses
+	return s.rates.admitShare(rate, sponsor{link.GetCreatorId(), hasEnded}, s.Clock.Now())
+}
+
+func (s guestService) admitKnockRequest(ctx context.Context, roomID string) error {
+	userID := auth.GetIdentity(ctx).UserID
+	if event.IsGuestUserID(userID) {
+		return s.admitLinkRequest(knockRate, roomID, event.GetGuestLinkID(userID))
+	}
+	return s.rates.admitShare(knockRate, sponsor{userID: userID}, s.Clock.Now())
 }
 
 func (s guestService) describeLink(link *pb.GuestLinkRecord) *pb.GuestLink {
@@ -115,7 +160,7 @@ func (s guestService) RedeemGuestLink(ctx context.Context, request *pb.RedeemGue
 		err = s.rates.admitRequest(linkRedemptionRate, linkID, s.Clock.Now())
 	}
 	if err == nil {
-		err = s.rates.admitRequest(serverRedemptionRate, "", s.Clock.Now())
+		err = s.admitLinkRequest(serverRedemptionRate, request.RoomId, linkID)
 	}
 	if err != nil {
 		return nil, err
@@ -130,7 +175,7 @@ func (s guestService) RedeemGuestLink(ctx context.Context, request *pb.RedeemGue
 }
 
 func (s guestService) WatchAdmission(ctx context.Context, request *pb.WatchAdmissionRequest) (*pb.WatchAdmissionResponse, error) {
-	if err := s.rates.admitRequest(knockRate, "", s.Clock.Now()); err != nil {
+	if err := s.admitKnockRequest(ctx, request.RoomId); err != nil {
 		return nil, err
 	}
 	identity, timeout := auth.GetIdentity(ctx), limits.KnockPollTimeout
@@ -144,7 +189,7 @@ func (s guestService) WatchAdmission(ctx context.Context, request *pb.WatchAdmis
 }
 
 func (s guestService) WithdrawKnock(ctx context.Context, request *pb.WithdrawKnockRequest) (*pb.WithdrawKnockResponse, error) {
-	if err := s.rates.admitRequest(knockRate, "", s.Clock.Now()); err != nil {
+	if err := s.admitKnockRequest(ctx, request.RoomId); err != nil {
 		return nil, err
 	}
 	return callAsUser(ctx, roomService{s.server}, func(e *core.Engine, userID string) (*pb.WithdrawKnockResponse, error) {

@@ -357,8 +357,8 @@ func TestEveryServerAppliesTheGuestRule(t *testing.T) {
 		f.waitUntil(2*time.Second, f.verifyCall(a, c, admitted, directDevice))
 		f.cutServer(serverB)
 		f.changeSetting("guest_rule", "knock")
-		f.waitUntil(time.Second, func() error {
-			if roster := c.listRoster(); fmt.Sprint(roster) != "[a admitted c]" {
+		f.requireThroughout(time.Second, func() error {
+			if roster := c.listRoster(); fmt.Sprint(roster) != "[a admitted c direct]" {
 				return fmt.Errorf("the roster of c is %v", roster)
 			}
 			return nil

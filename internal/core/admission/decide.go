@@ -48,6 +48,7 @@ const (
 	UserIsAtLimit       Reason = "max_devices_per_user"
 	CallIsFull          Reason = "max_call_size"
 	ServerIsFull        Reason = "max_device_count"
+	SponsorIsAtLimit    Reason = "the share of max_device_count for the guests of one account"
 )
 
 // Decision is the result of DecideJoin. Its zero value admits.
@@ -214,8 +215,17 @@ func (c check) decideUsage() Decision {
 	case usage.DeviceCount >= bounds.MaxDeviceCount:
 		return refuseRequest(ServerIsFull, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 5*time.Second,
 			"server %s has %d devices in calls, which is max_device_count", event.GetServerName(c.UserID), bounds.MaxDeviceCount))
+	case usage.SponsorID != "" && !limits.HasGuestDeviceShare(usage.SponsoredCount, usage.DeviceCount, bounds.MaxDeviceCount, c.continuesMembership()):
+		return refuseRequest(SponsorIsAtLimit, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 5*time.Second,
+			"the guests of this link's creator have %d of the %d devices in calls on server %s, which is their share of a max_device_count of %d",
+			usage.SponsoredCount, usage.DeviceCount, event.GetServerName(c.UserID), bounds.MaxDeviceCount))
 	}
 	return Decision{}
+}
+
+// continuesMembership reports whether the request follows a fired lease or a lost disk. A device could name any previous membership.
+func (c check) continuesMembership() bool {
+	return c.IsRestoration || c.IsRejoin() && c.Stored.Previous.Leave == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
 }
 
 // decideRoomRejoin has the refusals of a rejoin that are not final, because the server lacks events. It keeps the rejoin from

@@ -76,6 +76,9 @@ type Usage struct {
 	Limits Limits
 	// CallSize counts the members that this server knows of.
 	CallSize, DeviceCount, UserDeviceCount int
+	// SponsorID is empty unless the user is a guest. SponsoredCount is then the devices of the guests of that account's links.
+	SponsorID      string
+	SponsoredCount int
 	// KeepAliveAt is a lower bound of when the device last wrote on the request's connection.
 	KeepAliveAt elapsed.Time
 }

@@ -107,6 +107,8 @@ type Machine struct {
 
 	memberships   map[event.MembershipID]*membership
 	membershipsOf map[string][]*membership
+	// sponsoredCounts has the memberships of guests, by RoomState.FindSponsor.
+	sponsoredCounts map[string]int
 	// sessionsOf has the open sessions by user ID.
 	sessionsOf map[string][]*session
 	leases     lease.Table[*membership]
@@ -148,6 +150,7 @@ func New(options Options) *Machine {
 		deferredJoins:       make(map[string][]*Join),
 		memberships:         make(map[event.MembershipID]*membership),
 		sessionsOf:          make(map[string][]*session),
+		sponsoredCounts:     make(map[string]int),
 		membershipsOf:       make(map[string][]*membership),
 		absences:            make(map[*Room]*roomAbsences),
 		reportedDepartures:  make(map[departure]pb.LeaveReason),

@@ -21,6 +21,8 @@ type membership struct {
 	room  *Room
 	entry *roster.Entry
 	lease lease.Lease[*membership]
+	// sponsorID is empty unless the user is a guest.
+	sponsorID string
 	// session is nil while the device is disconnected.
 	session *session
 	// isNew is set if this run created the membership, so that no disk can have lost its leave.
@@ -80,6 +82,9 @@ func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
 	m.markLeaseChanged(added)
 	m.leases.Add(&added.lease, added, added.keepAliveAt)
 	m.memberships[entry.ID] = added
+	if added.sponsorID = r.state.FindSponsor(entry.UserID); added.sponsorID != "" {
+		m.sponsoredCounts[added.sponsorID]++
+	}
 	m.membershipsOf[entry.UserID] = append(m.membershipsOf[entry.UserID], added)
 	r.mayExcludeOwn = r.mayExcludeOwn || m.getOwnExclusion(added) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	if parked := m.parked[entry.ID]; parked != nil {
@@ -105,6 +110,11 @@ func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason)
 	m.addEffect(DeleteJoinRecord{id})
 	delete(m.memberships, removed.entry.ID)
 	removed.isRemoved = true
+	if m.sponsoredCounts[removed.sponsorID] > 1 {
+		m.sponsoredCounts[removed.sponsorID]--
+	} else {
+		delete(m.sponsoredCounts, removed.sponsorID)
+	}
 	m.membershipsOf[userID] = slices.DeleteFunc(m.membershipsOf[userID], func(member *membership) bool { return member == removed })
 	if len(m.membershipsOf[userID]) == 0 {
 		delete(m.membershipsOf, userID)

@@ -26,7 +26,7 @@ const (
 	expiryInterval  = time.Second
 )
 
-// Counts has the number of knocks of each server in all waiting rooms. The empty name is the local server.
+// Counts has the number of knocks of each server in all waiting rooms. The empty name is the local server, and a user ID a local sponsor.
 type Counts map[string]int
 
 func (c Counts) add(serverName string, delta int) {
@@ -37,11 +37,13 @@ func (c Counts) add(serverName string, delta int) {
 
 // WaitingRoom has the knocks of local users, and copies of other servers' knocks.
 type WaitingRoom struct {
-	counts       Counts
-	own          map[string]*ownKnock
-	recipients   map[string]*recipient
-	copies       map[string]*remoteCopy
-	nextExpiryAt clock.Time
+	counts Counts
+	// sponsorCounts has the knocks in own of each sponsor.
+	sponsorCounts Counts
+	own           map[string]*ownKnock
+	recipients    map[string]*recipient
+	copies        map[string]*remoteCopy
+	nextExpiryAt  clock.Time
 	// version changes with the result of ListKnocks, and changed is closed then. changed is nil unless someone waits.
 	version uint64
 	changed chan struct{}
@@ -49,6 +51,7 @@ type WaitingRoom struct {
 
 type ownKnock struct {
 	knock     *pb.Knock
+	sponsorID string
 	expiresAt clock.Time
 	// woken is closed when the knocker should ask again.
 	woken chan struct{}
@@ -73,7 +76,7 @@ type remoteCopy struct {
 
 // New returns an empty WaitingRoom that maintains its part of counts.
 func New(counts Counts) *WaitingRoom {
-	return &WaitingRoom{counts: counts, own: map[string]*ownKnock{}, recipients: map[string]*recipient{}, copies: map[string]*remoteCopy{}, version: drawNumber()}
+	return &WaitingRoom{counts: counts, sponsorCounts: Counts{}, own: map[string]*ownKnock{}, recipients: map[string]*recipient{}, copies: map[string]*remoteCopy{}, version: drawNumber()}
 }
 
 func drawNumber() uint64 { return rand.Uint64() | 1 } //nolint:gosec // It only has to differ from those of earlier runs.
@@ -95,16 +98,16 @@ func (w *WaitingRoom) MarkChanged() {
 }
 
 // RenewKnock adds the knock of a local user, or restarts its lease. It returns a channel that is closed by RemoveKnock and by
-// WakeKnockers, or nil if the waiting room or the server is full.
-func (w *WaitingRoom) RenewKnock(knock *pb.Knock, now clock.Time) <-chan struct{} {
+// WakeKnockers, or nil if the user ID sponsorID has no share left of the waiting room or the server. Only a new knock needs sponsorID.
+func (w *WaitingRoom) RenewKnock(knock *pb.Knock, sponsorID string, now clock.Time) <-chan struct{} {
 	held := w.own[knock.UserId]
 	if held == nil {
-		if len(w.own) >= limits.MaxRoomKnockCount || w.counts[""] >= limits.MaxServerKnockCount {
+		if !limits.HasShare(w.sponsorCounts[sponsorID], len(w.own), limits.MaxRoomKnockCount) || !limits.HasShare(w.counts[sponsorID], w.counts[""], limits.MaxServerKnockCount) {
 			return nil
 		}
-		held = &ownKnock{knock: knock, woken: make(chan struct{})}
+		held = &ownKnock{knock: knock, sponsorID: sponsorID, woken: make(chan struct{})}
 		w.own[knock.UserId] = held
-		w.recordOwnChange(knock.UserId, 1)
+		w.recordOwnChange(held, 1)
 	}
 	held.expiresAt = now.Add(limits.KnockLease)
 	return held.woken
@@ -123,9 +126,9 @@ func (w *WaitingRoom) RemoveKnock(userID string) {
 
 // WithdrawKnock does not wake the knocker, whose abandoned request would knock again.
 func (w *WaitingRoom) WithdrawKnock(userID string) {
-	if w.own[userID] != nil {
+	if held := w.own[userID]; held != nil {
 		delete(w.own, userID)
-		w.recordOwnChange(userID, -1)
+		w.recordOwnChange(held, -1)
 	}
 }
 
@@ -146,7 +149,10 @@ func (w *WaitingRoom) WakeKnockers() {
 	}
 }
 
-func (w *WaitingRoom) recordOwnChange(userID string, delta int) {
+func (w *WaitingRoom) recordOwnChange(held *ownKnock, delta int) {
+	userID := held.knock.UserId
+	w.sponsorCounts.add(held.sponsorID, delta)
+	w.counts.add(held.sponsorID, delta)
 	w.counts.add("", delta)
 	w.MarkChanged()
 	for _, to := range w.recipients {

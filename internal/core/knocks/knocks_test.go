@@ -44,7 +44,7 @@ func TestCopyConverges(t *testing.T) {
 				first := rapid.IntRange(0, 300).Draw(t, "first")
 				for number := range rapid.SampledFrom([]int{1, 200}).Draw(t, "count") {
 					userID := fmt.Sprint(first + number)
-					home.RenewKnock(&pb.Knock{UserId: userID}, now)
+					home.RenewKnock(&pb.Knock{UserId: userID}, "@"+userID, now)
 					expiries[userID] = now.Add(limits.KnockLease)
 				}
 			},
@@ -78,13 +78,29 @@ func TestFullWaitingRoomOnlyRenews(t *testing.T) {
 	for roomIndex := range limits.MaxServerKnockCount / limits.MaxRoomKnockCount {
 		w := New(counts)
 		for number := range limits.MaxRoomKnockCount {
-			w.RenewKnock(&pb.Knock{UserId: fmt.Sprint(number)}, 1)
+			w.RenewKnock(&pb.Knock{UserId: fmt.Sprint(number)}, fmt.Sprint("@", number, " ", roomIndex), 1)
 		}
-		if w.RenewKnock(&pb.Knock{UserId: "late"}, 1) != nil || w.RenewKnock(&pb.Knock{UserId: "0"}, 1) == nil {
+		if w.RenewKnock(&pb.Knock{UserId: "late"}, "@late", 1) != nil || w.RenewKnock(&pb.Knock{UserId: "0"}, "", 1) == nil {
 			t.Fatalf("the full waiting room %d has added a knock, or refused to renew one", roomIndex)
 		}
 	}
-	if New(counts).RenewKnock(&pb.Knock{UserId: "late"}, 1) != nil {
+	if New(counts).RenewKnock(&pb.Knock{UserId: "late"}, "@late", 1) != nil {
 		t.Error("a full server has added a knock")
+	}
+}
+
+func TestGuestsOfOneSponsorLeaveKnocksForAnother(t *testing.T) {
+	counts := Counts{}
+	for roomIndex := range 2 * limits.MaxServerKnockCount / limits.MaxRoomKnockCount {
+		w, knockCount := New(counts), 0
+		for w.RenewKnock(&pb.Knock{UserId: fmt.Sprint(knockCount)}, "@flooder", 1) != nil {
+			knockCount++
+		}
+		if roomIndex == 0 && knockCount != 20_000 {
+			t.Errorf("one sponsor has %d knocks in an empty room, expected 20,000", knockCount)
+		}
+		if w.RenewKnock(&pb.Knock{UserId: "late"}, "@chair", 1) == nil {
+			t.Fatalf("room %d refuses the first guest of another sponsor", roomIndex)
+		}
 	}
 }

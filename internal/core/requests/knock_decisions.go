@@ -62,6 +62,11 @@ func (q *GuestRequests) DecideKnocks(ctx context.Context, moderatorID string, se
 		for _, knock := range r.selectKnocks(q.ensureWaitingRoom(r.ID).listSelected(selection)) {
 			serverName := event.GetServerName(knock.UserId)
 			byServer[serverName] = append(byServer[serverName], knock)
+			if isAdmission && !event.IsGuestUserID(knock.UserId) {
+				if err := r.inviteAdmittedModerator(moderatorID, knock.UserId, commit); err != nil {
+					return err
+				}
+			}
 		}
 		for serverName := range byServer {
 			if isAdmission {
@@ -132,7 +137,15 @@ func (p decisionPlan) buildDecisions(decided []*pb.Knock) *pb.KnockDecisions {
 func (q *GuestRequests) deliverDecisions(ctx context.Context, roomID, serverName string, message *pb.KnockDecisions) (uint32, error) {
 	host, table := q.service.host, q.service.rooms
 	if serverName == table.ServerName {
-		return uint32(len(message.Decisions)), host.Read(ctx, func() error { q.applyDecisions(roomID, message); return nil })
+		err := host.Read(ctx, func() error {
+			q.waitingRooms[roomID].dropUnrequested(message)
+			q.applyDecisions(roomID, message)
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+		return uint32(len(message.Decisions)), nil
 	}
 	pending := &pendingDecisions{serverName: serverName, answered: make(chan struct{})}
 	err := host.Run(ctx, func() error {
@@ -166,4 +179,10 @@ func (q *GuestRequests) applyDecisions(roomID string, message *pb.KnockDecisions
 			waiting.RemoveKnock(decision.UserId)
 		}
 	}
+}
+
+// dropUnrequested drops the decisions on users who have no knock: they have withdrawn it, another moderator has decided, or a failover
+// has lost it and the user knocks again. So the first decision holds, and a peer cannot fill the store. w may be nil.
+func (w *waitingRoom) dropUnrequested(message *pb.KnockDecisions) {
+	message.Decisions = slices.DeleteFunc(message.Decisions, func(decision *pb.KnockDecision) bool { return w == nil || !w.HasKnock(decision.UserId) })
 }

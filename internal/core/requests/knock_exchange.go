@@ -135,13 +135,12 @@ func (q *GuestRequests) handleUpdate(serverName string, r *rooms.Room, update *p
 	}
 }
 
-// authorizeDecisions accepts a nil room and a nil waiting room. It drops the decisions on users who have no knock: they have
-// withdrawn it, another moderator has decided, or a failover has lost it and the user knocks again. So a peer cannot fill the store.
+// authorizeDecisions accepts a nil room and a nil waiting room. It applies dropUnrequested.
 //
 // Outside the room, the moderator's authority is checked by the join.
 func (q *GuestRequests) authorizeDecisions(serverName string, r *rooms.Room, waiting *waitingRoom, message *pb.KnockDecisions) error {
 	table := q.service.rooms
-	message.Decisions = slices.DeleteFunc(message.Decisions, func(decision *pb.KnockDecision) bool { return waiting == nil || !waiting.HasKnock(decision.UserId) })
+	waiting.dropUnrequested(message)
 	var refusal error
 	switch {
 	case len(message.Decisions) == 0:

@@ -125,7 +125,7 @@ func (q *GuestRequests) attemptKnock(ctx context.Context, roomID string, knock *
 			return err
 		}
 		if waiting := q.waitingRooms[roomID]; waiting != nil && waiting.HasKnock(knock.UserId) && waiting.refusedAt != 0 && table.Now.Sub(waiting.refusedAt) < refusalReuseDuration {
-			result.woken = waiting.RenewKnock(knock, table.Now)
+			result.woken = waiting.RenewKnock(knock, "", table.Now)
 			close(finished)
 			return nil
 		}
@@ -163,10 +163,11 @@ func (q *GuestRequests) placeKnock(roomID string, r *rooms.Room, knock *pb.Knock
 		waiting.refusedAt = table.Now
 	}
 	waiting.observeGate(r)
-	woken := waiting.RenewKnock(placed, table.Now)
+	woken := waiting.RenewKnock(placed, cmp.Or(table.GuestRecords.FindSponsor(roomID, knock.UserId), knock.UserId), table.Now)
 	if woken == nil {
 		return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, limits.KnockPollTimeout,
-			"the waiting room is full: server %s holds at most %d knocks for one room, and %d in all", table.ServerName, limits.MaxRoomKnockCount, limits.MaxServerKnockCount)
+			"the waiting room is full: server %s holds at most %d knocks for one room, and %d in all, of which the guests of one account get at most %d and %d",
+			table.ServerName, limits.MaxRoomKnockCount, limits.MaxServerKnockCount, limits.GetShare(limits.MaxRoomKnockCount), limits.GetShare(limits.MaxServerKnockCount))
 	}
 	return woken, nil
 }

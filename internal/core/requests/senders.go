@@ -32,19 +32,57 @@ func (r *Room) newNoModeratorError(userID string) error {
 }
 
 // joinBeforeEvent commits the join of an attendee who sends the control event body, since the auth rules accept only members'
-// events. It commits nothing for an event that the sender's level does not permit.
+// events. It commits nothing for an event that they would refuse after the join.
 func (r *Room) joinBeforeEvent(body *pb.Event) error {
-	sender, member := body.Sender, body.GetMember()
-	isOwnLeave := member.GetUserId() == sender && member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
-	switch {
-	case !r.Attendees.IsAdmitted(sender), isOwnLeave && r.GetState().GetMembership(sender) == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
+	if !r.needsJoinBefore(body) {
 		return nil
-	case !isOwnLeave && !r.hasLevelFor(sender, body):
-		return cmp.Or(r.CheckIdle(), r.newNoModeratorError(sender))
+	}
+	if err := r.authorizeEvent(body); err != nil {
+		return cmp.Or(r.CheckIdle(), err)
+	}
+	_, err := r.CommitEvent(event.NewMemberBody(body.Sender, body.Sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+	return cmp.Or(err, r.CheckIdle())
+}
+
+func isOwnLeave(body *pb.Event) bool {
+	return body.GetMember().GetUserId() == body.Sender && body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
+}
+
+func (r *Room) needsJoinBefore(body *pb.Event) bool {
+	return r.Attendees.IsAdmitted(body.Sender) && (!isOwnLeave(body) || r.GetState().GetMembership(body.Sender) != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE)
+}
+
+// authorizeEvent returns the refusal that body would get after joinBeforeEvent, and commits nothing.
+func (r *Room) authorizeEvent(body *pb.Event) error {
+	if !r.needsJoinBefore(body) {
+		return r.GetState().Authorize(body)
+	}
+	if !isOwnLeave(body) && !r.hasLevelFor(body.Sender, body) {
+		return r.newNoModeratorError(body.Sender)
 	}
 	if err := event.ValidateContent(body); err != nil {
 		return apierror.WrapInvalidArgument(err)
 	}
-	_, err := r.CommitEvent(event.NewMemberBody(sender, sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
-	return cmp.Or(err, r.CheckIdle())
+	if r.Attendees.NeedsInvite(body.Sender) {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s has entered the locked room %s by an admission, and needs an invite to act as its member", body.Sender, r.ID)
+	}
+	if body.GetCallGrant() != nil { // It is no control event.
+		return nil
+	}
+	return r.GetState().AuthorizeAfterJoin(body)
+}
+
+// mayHaveAdmission assumes one for another server's absent account only if the room takes knocks.
+func (r *Room) mayHaveAdmission(userID string) bool {
+	return r.IsInRoom(userID) || r.Admissions.GetGate().KnockWhenLocked && r.MayBeInRoom(userID)
+}
+
+// inviteAdmittedModerator invites a moderator whom only an admission lets into the room, if inviterID may. The auth rules know no
+// admission, so that user could otherwise send no event.
+func (r *Room) inviteAdmittedModerator(inviterID, userID string, commit func(*pb.Event, error) error) error {
+	invite := event.NewMemberBody(inviterID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
+	if r.GetSettings().GetUserLevel(userID) < roomgraph.ModeratorLevel || !r.Attendees.NeedsInvite(userID) || r.authorizeEvent(invite) != nil {
+		return nil
+	}
+	return commit(invite, nil)
 }

@@ -61,8 +61,12 @@ func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID 
 		isTarget := func(entry *roster.Entry) bool { return slices.Contains(result.UserIds, entry.UserID) }
 		previousCount := r.countAdmittedEntries(isTarget)
 		for index, targetID := range result.UserIds {
-			err := commit(build(r, targetID))
-			if index > 0 && apierror.IsFinal(err) { // A final refusal means that nothing has changed.
+			body, err := build(r, targetID)
+			hasCommitted := index > 0
+			if err = commit(body, err); err == nil && body.GetPowerLevels() != nil && r.mayHaveAdmission(targetID) {
+				hasCommitted, err = true, r.inviteAdmittedModerator(userID, targetID, commit)
+			}
+			if hasCommitted && apierror.IsFinal(err) { // A final refusal means that nothing has changed.
 				return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request may have taken effect for %s, and has failed for %s: %v", result.UserIds[0], targetID, err)
 			}
 			if err != nil {
@@ -114,10 +118,7 @@ func (r *Room) authorizeTargets(userID string, targetIDs []string, build func(*R
 		}
 		// The commit of a single event validates and authorises it.
 		if body.Sender = userID; len(targetIDs) > 1 {
-			if err := r.joinBeforeEvent(body); err != nil {
-				return nil, err
-			}
-			if err := r.GetState().Authorize(body); err != nil {
+			if err := r.authorizeEvent(body); err != nil {
 				return nil, err
 			}
 		}

@@ -135,7 +135,8 @@ func (a *Admissions) findUsable(userID string) *pb.Admission {
 		return nil
 	}
 	decision := r.table.GuestRecords.FindDecision(r.ID, userID)
-	if !attendance.IsEligibleWith(userID, decision.GetAdmission(), func() bool { return true }) || a.precedesLiftedBan(userID, decision) {
+	selected := a.selectAdmission(userID, decision.GetAdmission())
+	if !attendance.IsEligibleWith(userID, selected, func() bool { return true }) || a.precedesLiftedBan(userID, decision) {
 		return nil
 	}
 	// Without the moderator's heads, a removal may precede the admission.
@@ -144,7 +145,7 @@ func (a *Admissions) findUsable(userID string) *pb.Admission {
 		(state.HasCallEndAfter(parents) || state.HasUserRemovalAfter(userID, []uint64{marker}, nil, parents) || a.hasEnded(userID, decision)) {
 		return nil
 	}
-	return decision.Admission
+	return selected
 }
 
 // hasEnded reports whether a setting, an exit or a demotion has excluded userID since its admission, even if that was reversed.
@@ -183,7 +184,7 @@ func (a *Admissions) checkUnbannedGuest(userID string) error {
 // AttachToEntry completes the body of a local user's event, if that is an entry.
 func (a *Admissions) AttachToEntry(body *pb.Event) {
 	if entry := body.GetCallEntry(); entry != nil && entry.Admission == nil {
-		entry.Admission = a.findUsable(body.Sender)
+		entry.Admission = a.signAdmission(body.Sender, a.findUsable(body.Sender))
 	}
 }
 

@@ -98,5 +98,8 @@ func (d *derivedTables) observeCallEvent(r *Room, stored *event.Event, source gr
 	}
 	if entry := stored.Body.GetCallEntry(); entry != nil && entry.Revision == 0 && source == graph.FromLocal {
 		d.Notices.StopRings(stored.Body.Sender, r.ID)
+		if r.GetSettings().GetUserLevel(stored.Body.Sender) >= roomgraph.ModeratorLevel {
+			r.Attendees.hasJoinedModerators = false
+		}
 	}
 }

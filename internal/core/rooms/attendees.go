@@ -20,6 +20,8 @@ type Attendees struct {
 	departures departureLog
 	// lastExpiryAt is when the leave of a fired lease last arrived, of any user. It is zero after the room's load.
 	lastExpiryAt elapsed.Time
+	// hasJoinedModerators is cleared by whatever can give JoinModerators work.
+	hasJoinedModerators bool
 }
 
 func (a *Attendees) getAttendance() roomgraph.Attendance {

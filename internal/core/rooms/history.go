@@ -80,8 +80,9 @@ func (h roomHistory) CheckBootstrap(userID string) (isWaiting bool, err error) {
 	if !h.table.Recovery.HasReplayed() {
 		return true, nil // The disk may lack an invite or a ban. FinishRecovery decides again.
 	}
-	// A moderator who admits a knocker through a lock invites its server user. Only that server has the admission.
-	if serverUserID := event.FormatServerUserID(event.GetServerName(userID)); h.GetState().GetMembership(serverUserID) == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
+	// A moderator who admits a knocker through a lock invites its server user. Only that server has the admission, or a guest's link.
+	serverUserID := event.FormatServerUserID(event.GetServerName(userID))
+	if h.GetState().GetMembership(serverUserID) == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE || h.Admissions.IsGuest(userID) && h.Attendees.isEligible(userID) && !h.Control.HasWaitingExclusion(userID) {
 		userID = serverUserID
 	}
 	if err = h.checkJoin(userID, roomsync.Request{}); err == nil {

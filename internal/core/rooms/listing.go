@@ -59,6 +59,9 @@ func (l *Listings) WriteListing(r *Room) {
 func (l *Listings) observeChanges(r *Room, changes []roomgraph.Change, mayHaveNewListing bool) {
 	const invite, join = pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 	for _, change := range changes {
+		if change.Type == roomgraph.TypePowerLevels || change.Current == invite {
+			r.Attendees.hasJoinedModerators = false
+		}
 		if change.Type != roomgraph.TypeMember {
 			mayHaveNewListing = mayHaveNewListing || change.Type != roomgraph.TypeCallRemoval
 			continue

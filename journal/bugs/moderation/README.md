@@ -1,5 +1,7 @@
 # Bugs: bans, kicks, locks, roles and the end of a call
 
+- [An admitted account could not be kicked, leave, moderate or own the room](admitted-account-is-no-member.md)
+- [An admitted guest was refused after its server had left the room](admitted-guest-refused-after-an-exit.md)
 - [A restart during an interrupted fetch made a new invite ineffective](adopted-marker-refuses-a-new-invite.md)
 - [A banned moderator lifted a guest's ban and a silence](banned-moderator-lifts-a-restriction.md)
 - [A concurrently banned moderator's promotion stays](banned-moderators-promotion-stays.md)
@@ -11,6 +13,7 @@
 - [`EndCall` just after an entry ended only some memberships](core-end-call-after-entry.md)
 - [A ban in an idle room never reached the banned user's server](core-idle-ban-not-sent.md)
 - [An acknowledged lock or end of a call lost to the event that it replaced](core-lock-reverted.md)
+- [Declining an invitation ejected an attendee](decline-ejects-an-attendee.md)
 - [A kicked moderator's acts outlived its revoked return](dropped-join-keeps-moderation.md)
 - [A silence that overtook a revoked promotion never applied](early-silence-never-applies.md)
 - [An invitation outlasted its withdrawal or revocation](ended-invite-stays-listed.md)
@@ -24,6 +27,7 @@
 - [A kick and its target's join in one batch ended no membership](kick-and-join-in-one-batch.md)
 - [A kick that is revoked during a catch-up hides nobody for good](kick-revoked-during-a-catch-up.md)
 - [A kick undoes its target's earlier invite in a fork](kick-undoes-an-earlier-invite.md)
+- [Changing `guest_rule` to `knock` ejected the guests in the call](knock-rule-ejects-guests.md)
 - [A silence ended without the level to end it](levels-end-a-silence.md)
 - [A device that a lifted ban had removed was told of a kick](lifted-ban-reported-as-a-kick.md)
 - [A lifted ban of a guest was enforced again](lifted-guest-ban-is-replayed.md)
@@ -34,6 +38,7 @@
 - [An interrupted fetch admitted another server's banned user](partial-fetch-admits-a-banned-guest.md)
 - [A promotion returned the floor and the link that a demotion had ended](promotion-returns-a-floor-and-a-link.md)
 - [A concurrent promotion undoes a ban from before the fork](promotion-undoes-an-old-ban.md)
+- [A refused request made an attendee a member](refused-request-makes-a-member.md)
 - [A removal after a revoked one missed an expired device](removal-reuses-a-revoked-marker.md)
 - [An acknowledged level lost to a concurrent promotion if it equalled the local value](repeated-demotion-loses.md)
 - [The repetition of an end of a call refused a later join](repeated-end-call-refuses-a-pending-join.md)
@@ -50,6 +55,7 @@
 - [An unban that a merge had undone was not repeated](reverted-unban-is-not-repeated.md)
 - [A lock dropped an invited user's join, and two promotions a valid ban](revocation-ignores-concurrent-grants.md)
 - [A ring was reported as delivered and never shown](ring-hidden-after-a-decline.md)
+- [A guest joined just after its refusal](second-decision-overwrites-a-refusal.md)
 - [A second end of the call returned a member to a third server's roster](second-end-call-returns-a-member.md)
 - [After an outage of all servers, they disagreed on a timed floor](servers-disagree-on-a-timed-floor.md)
 - [The next speaker was a silenced user](silenced-hand-gets-the-floor.md)

@@ -13,6 +13,7 @@
 - [An account's `Leave` messages had no rate limit](leave-flood.md)
 - [Three nodes accepted three times an account's connections](nodes-connection-limit-per-node.md)
 - [An overloaded peer could delay other servers' joins without a bound](overloaded-peer-delays-joins.md)
+- [One account used up the limits of devices and links](one-account-uses-a-shared-limit.md)
 - [A TypeScript device with several URLs could not rejoin at its account's limit of connections](rejoin-at-the-connection-limit.md)
 - [A resume mark can be replayed (K20)](replayed-resume-mark.md)
 - [A pipelined `is_resume` skipped the connection count of the other nodes](resume-skips-connection-count.md)

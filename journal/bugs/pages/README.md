@@ -22,3 +22,4 @@
 - [The page's policy blocked the probes of other nodes](web-known-page-csp-failover.md)
 - [A page that waited for a closed call never joined](waiting-page-never-joins.md)
 - [The microphone failed after the loss of a node, and outlasted Hang up](microphone-after-a-lost-node.md)
+- [A withdrawn invitation left its user a moderator](withdrawn-invitee-stays-a-moderator.md)

@@ -25,3 +25,4 @@
 | [town-hall-page](town-hall-page.md) | The call page for a town hall |
 | [end-of-release-0.3](end-of-release-0.3.md) | Servers, nodes and SDKs of release 0.3 are refused |
 | [closed-notices](closed-notices.md) | Tombstones and withdrawals of invitations and rings |
+| [shares](shares.md) | No account, with its guests, uses up a shared limit |

@@ -92,6 +92,21 @@ test("the open dialog follows the room, and claims nothing before it has loaded"
   await alice.getByRole("banner").getByText("Public").waitFor();
 });
 
+test("Withdraw also ends the level of an invited moderator", async (context) => {
+  const room = await createRoom(context, JoinRule.INVITE);
+  const [{ service, roomId }, userId] = [room, "@bob:server1.test"];
+  await service.inviteUser({ roomId, userId });
+  await service.setPowerLevel({ roomId, userId, level: 50n });
+  const alice = await room.addMember(0, "alice");
+  await pressButton(alice, "Moderate");
+  await pressButton(alice, "Withdraw");
+  await waitUntil(
+    "the level has ended",
+    5_000,
+    async () => !(await service.getRoom({ roomId })).powerLevels?.users[userId],
+  );
+});
+
 test("Withdraw does not eject a user who has accepted the invitation", async (context) => {
   const room = await createRoom(context, JoinRule.INVITE);
   const userId = "@bob:server1.test";

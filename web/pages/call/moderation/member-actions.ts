@@ -1,6 +1,6 @@
 // What a moderator can do to one member.
 
-import { type Member, MemberKind } from "@rollcall/client";
+import { findUnsavedReceipt, type Member, MemberKind } from "@rollcall/client";
 import { createButton } from "../../dom.js";
 import type { DepartedUser } from "../members/departed-users.js";
 import { getDisplayName } from "../members/names.js";
@@ -65,6 +65,20 @@ function confirmRemoval(room: Room, member: Member, isOwnUser: boolean): void {
   });
 }
 
+/** Sends a kick or a ban, and ends a moderator's level, which would otherwise apply again at that user's return. */
+export async function removeUser(room: Room, userId: string, request: Parameters<Room["moderate"]>[0]): Promise<void> {
+  const demotion = { roomId: room.roomId, userId, level: 0n };
+  const isModerator = room.isModerator(userId);
+  try {
+    await room.moderate(request, userId);
+  } catch (error) {
+    if (isModerator && findUnsavedReceipt(error))
+      await room.moderate(({ rooms }) => rooms.setPowerLevel(demotion, callOptions), userId);
+    throw error;
+  }
+  if (isModerator) await room.moderate(({ rooms }) => rooms.setPowerLevel(demotion, callOptions), userId);
+}
+
 function confirmKick(room: Room, member: Member): void {
   const [{ roomId }, { userId }] = [room, member];
   confirmAction({
@@ -72,7 +86,8 @@ function confirmKick(room: Room, member: Member): void {
     consequence: `Every device of ${userId} leaves the call, and cannot return to a locked room by itself. ${lockoutText}`,
     buttonLabel: "Remove",
     hasReason: true,
-    action: (reason) => room.moderate(({ rooms }) => rooms.kickUser({ roomId, userId, reason }, callOptions), userId),
+    action: (reason) =>
+      removeUser(room, userId, ({ rooms }) => rooms.kickUser({ roomId, userId, reason }, callOptions)),
   });
 }
 
@@ -89,8 +104,7 @@ export function confirmBan(room: Room, { userId, name }: DepartedUser, onSettled
     buttonLabel: "Ban",
     hasReason: true,
     action: (reason) =>
-      room
-        .moderate(({ rooms }) => rooms.banUser({ roomId, userId, reason }, callOptions), userId)
+      removeUser(room, userId, ({ rooms }) => rooms.banUser({ roomId, userId, reason }, callOptions))
         .then(() => isGuest && room.bannedGuests.set(userId, name))
         .finally(onSettled),
   });

@@ -16,7 +16,7 @@ import type { DepartedUsers } from "../members/departed-users.js";
 import { confirmAction, Dialog } from "../ui/dialog.js";
 import { PagedList } from "../ui/paged-list.js";
 import { describeRequestFailure } from "../failures.js";
-import { confirmBan, confirmLevel } from "./member-actions.js";
+import { confirmBan, confirmLevel, removeUser } from "./member-actions.js";
 import { callOptions, moderatorLevel, type Room } from "../room.js";
 
 /** Shorter lists get no search box. */
@@ -171,9 +171,8 @@ export class ModerationDialog {
 
   #withdrawInvite(userId: string): Promise<unknown> {
     const { roomId } = this.room;
-    return this.room.moderate(
-      ({ rooms }) => rooms.kickUser({ roomId, userId, onlyIfInvited: true }, callOptions),
-      userId,
+    return removeUser(this.room, userId, ({ rooms }) =>
+      rooms.kickUser({ roomId, userId, onlyIfInvited: true }, callOptions),
     );
   }
 

@@ -1,0 +1,21 @@
+package rooms
+
+import (
+	"cmp"
+
+	"github.com/rollcall/rollcall/internal/event"
+)
+
+// FindSponsor returns the account to which limits.HasShare charges a local guest, or "" for any other user. The guests of a
+// deleted link share one name.
+func (g *GuestRecords) FindSponsor(roomID, userID string) string {
+	if !event.IsGuestUserID(userID) {
+		return ""
+	}
+	return cmp.Or(g.FindLink(roomID, event.GetGuestLinkID(userID)).GetCreatorId(), "@")
+}
+
+// FindSponsor implements call.RoomState.
+func (r roomState) FindSponsor(userID string) string {
+	return r.table.GuestRecords.FindSponsor(r.ID, userID)
+}
