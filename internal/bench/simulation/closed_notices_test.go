@@ -180,10 +180,13 @@ func TestInvitationEndsAfterItsServerHasLeft(t *testing.T) {
 	}
 	for name, endInvite := range map[string]func(f noticeFixture, clerk *listUser){
 		"concurrent demotion": func(f noticeFixture, clerk *listUser) {
+			f.chair.addMember(f.roomID, f.newListUser(serverD, "deputy")) // Its server gets the invite before the demotion.
 			f.cutServer(serverA)
 			f.demoteUser(clerk)
 			f.ann.awaitList(clerk.inviteUser(f.roomID, "Budget", f.ann))
 			leaveRoom(f, clerk)
+			time.Sleep(time.Second)
+			f.stopServers(serverB)
 		},
 		"withdrawal that arrives first": func(f noticeFixture, clerk *listUser) {
 			f.cutServer(serverC)
@@ -193,6 +196,7 @@ func TestInvitationEndsAfterItsServerHasLeft(t *testing.T) {
 			f.Servers[serverB].CutPower()
 			f.chair.withdrawInvite(f.roomID, f.ann)
 			f.healNetwork()
+			f.stopServers(serverA) // The inviter's server cannot learn of the withdrawal.
 			f.requireNoError(f.Servers[serverB].Start())
 		},
 	} {
