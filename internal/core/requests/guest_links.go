@@ -48,14 +48,7 @@ func (q *GuestRequests) CreateLink(ctx context.Context, userID string, request *
 	}
 	table := q.service.rooms
 	receipt, err := q.service.commitControls(ctx, request.RoomId, userID, q.findModeratedRoom, func(r *Room, commit func(*pb.Event, error) error) error {
-		links := table.GuestRecords.ListLinks(r.ID)
-		isUnusable := func(stored *pb.GuestLinkRecord) bool {
-			return stored.IsRevoked || table.GuestRecords.HasLinkExpired(stored)
-		}
-		if storedCount := len(links); len(slices.DeleteFunc(links, isUnusable)) >= limits.MaxGuestLinkCount || storedCount >= maxStoredLinkCount {
-			return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has reached its limit of %d usable guest links on this server, or of %d with those that have ended within a day", r.ID, limits.MaxGuestLinkCount, maxStoredLinkCount)
-		}
-		if err := r.CheckRequest(roomsync.GrantAccess); err != nil {
+		if err := cmp.Or(q.checkLinkLimits(r, userID), r.CheckRequest(roomsync.GrantAccess)); err != nil {
 			return err
 		}
 		if _, err := r.inviteServerUser(table.ServerName, commit); err != nil {
@@ -70,6 +63,29 @@ func (q *GuestRequests) CreateLink(ctx context.Context, userID string, request *
 
 // maxStoredLinkCount bounds what ListLinks reads in one iteration.
 const maxStoredLinkCount = 16 * limits.MaxGuestLinkCount
+
+// checkLinkLimits fails unless userID may create another link. The owner needs no share, since the limits are those of its own room.
+func (q *GuestRequests) checkLinkLimits(r *Room, userID string) error {
+	records := &q.service.rooms.GuestRecords
+	stored := records.ListLinks(r.ID)
+	usable := slices.DeleteFunc(slices.Clone(stored), func(link *pb.GuestLinkRecord) bool {
+		return link.IsRevoked || link.MaxUses != 0 && link.UseCount >= link.MaxUses && q.pendingUses[link.LinkId] == nil ||
+			records.HasLinkExpired(link) || r.Admissions.HasLinkLostAuthority(link)
+	})
+	if len(usable) >= limits.MaxGuestLinkCount || len(stored) >= maxStoredLinkCount {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has reached its limit of %d usable guest links on this server, or of %d with those that are used up or have ended within a day",
+			r.ID, limits.MaxGuestLinkCount, maxStoredLinkCount)
+	}
+	hasShare := func(links []*pb.GuestLinkRecord, limit int) bool {
+		own := slices.DeleteFunc(slices.Clone(links), func(link *pb.GuestLinkRecord) bool { return link.CreatorId != userID })
+		return limits.HasShare(len(own), len(links), limit)
+	}
+	if userID != r.getOwnership().GetOwner() && (!hasShare(usable, limits.MaxGuestLinkCount) || !hasShare(stored, maxStoredLinkCount)) {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "%s has its share of the %d usable or %d stored guest links of room %s on this server; revoke one, or ask the owner",
+			userID, limits.MaxGuestLinkCount, maxStoredLinkCount, r.ID)
+	}
+	return nil
+}
 
 // ListLinks returns the links of a room by their expiry. One whose creator has ceased to be a moderator is listed as revoked.
 func (q *GuestRequests) ListLinks(ctx context.Context, roomID, userID string) (links []*pb.GuestLinkRecord, err error) {
