@@ -21,7 +21,7 @@ func (e *Engine) finalizeBatch() {
 		e.visitDirtyRooms((*rooms.Room).Migrate)
 		e.visitDirtyRooms(e.rooms.KeyRetirer.RetireKeys)
 		e.visitDirtyRooms(rooms.CommitEndedRights)
-		e.visitDirtyRooms((*rooms.Room).JoinModerators)
+		e.visitDirtyRooms(rooms.JoinModerators)
 		e.commitDueLeaves()
 		e.renewOwnEntries()
 	}

@@ -35,10 +35,10 @@ func (g *Graph) Authorize(body *pb.Event) error {
 }
 
 // AuthorizeAfterJoin is Authorize in the state that a join of the sender would cause.
-func (g *Graph) AuthorizeAfterJoin(body *pb.Event) error {
+func (a Attendance) AuthorizeAfterJoin(body *pb.Event) error {
 	checked := describeBody(body)
 	checked.assumesJoinedSender = true
-	_, err := g.authorizeCurrent(&checked)
+	_, err := a.Graph.authorizeCurrent(&checked)
 	return err
 }
 

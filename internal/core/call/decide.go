@@ -58,7 +58,7 @@ func (m *Machine) readTombstones(r *Room, id event.MembershipID) admission.Tombs
 }
 
 func (m *Machine) measureUsage(r *Room, s *session) *admission.Usage {
-	sponsorID := r.state.FindSponsor(s.userID)
+	sponsorID := m.host.FindSponsor(r.ID, s.userID)
 	return &admission.Usage{
 		SponsorID: sponsorID, SponsoredCount: m.sponsoredCounts[sponsorID],
 		Limits: m.options.Limits, DeviceCount: m.CountMemberships(), UserDeviceCount: len(m.membershipsOf[s.userID]) + m.options.Deferred.CountUserEntries(s.userID),

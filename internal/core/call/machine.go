@@ -45,6 +45,8 @@ type Host interface {
 	CheckAccess(userID, deviceID string) error
 	// FindRoom returns nil if the store has no event of the room. It fails only with ErrBusy.
 	FindRoom(roomID string) (*Room, error)
+	// FindSponsor returns the creator of the link of a local guest, and "" for an account.
+	FindSponsor(roomID, userID string) string
 	FindLocalTombstone(event.MembershipID) *pb.LocalTombstone
 	FindExpiry(deviceKey []byte) *pb.Expiry
 	FindJoinRecord(event.MembershipID) *pb.JoinRecord
@@ -107,7 +109,7 @@ type Machine struct {
 
 	memberships   map[event.MembershipID]*membership
 	membershipsOf map[string][]*membership
-	// sponsoredCounts has the memberships of guests, by RoomState.FindSponsor.
+	// sponsoredCounts has the memberships of guests, by Host.FindSponsor.
 	sponsoredCounts map[string]int
 	// sessionsOf has the open sessions by user ID.
 	sessionsOf map[string][]*session

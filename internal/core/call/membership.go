@@ -82,7 +82,7 @@ func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
 	m.markLeaseChanged(added)
 	m.leases.Add(&added.lease, added, added.keepAliveAt)
 	m.memberships[entry.ID] = added
-	if added.sponsorID = r.state.FindSponsor(entry.UserID); added.sponsorID != "" {
+	if added.sponsorID = m.host.FindSponsor(r.ID, entry.UserID); added.sponsorID != "" {
 		m.sponsoredCounts[added.sponsorID]++
 	}
 	m.membershipsOf[entry.UserID] = append(m.membershipsOf[entry.UserID], added)

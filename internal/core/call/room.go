@@ -22,8 +22,6 @@ type RoomState interface {
 	GetExclusion(*roster.Entry) pb.LeaveReason
 	// FindDenial returns why a user is outside the room, or nil.
 	FindDenial(userID string) *pb.Denial
-	// FindSponsor returns the creator of the link of a local guest, and "" for an account.
-	FindSponsor(userID string) string
 	// CheckOperation and RecordWait are those of roomsync.State. ResumeJoins follows a recorded wait within a bounded time.
 	CheckOperation(roomsync.Operation, roomsync.Request) roomsync.Verdict
 	RecordWait(roomsync.Operation)

@@ -86,7 +86,7 @@ func (*transcript) ListModerators() []string                                { re
 func (*transcript) ListRevokedPrefixes(string) []uint64                     { return nil }
 func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { return 0 }
 func (*transcript) GetModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
-func (*transcript) FindSponsor(string) string                               { return "" }
+func (*transcript) FindSponsor(_, _ string) string                          { return "" }
 func (*transcript) FindDenial(string) *pb.Denial                            { return nil }
 func (*transcript) FindLastJoin(string) event.ID                            { return event.ID{} }
 func (*transcript) IsBanned(string) bool                                    { return false }

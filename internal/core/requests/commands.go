@@ -224,7 +224,7 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %.80q is not banned", typedID)
 		case action == ActionLeave && isBanned:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %s is banned already", targetID)
-		case action == ActionLeave && relation == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !r.MayBeInRoom(targetID): // An attendee whose lease has fired has no entry.
+		case action == ActionLeave && relation == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !r.Attendees.MayBeInRoom(targetID): // An attendee whose lease has fired has no entry.
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has never been in the room", typedID)
 		}
 		body := event.NewMemberBody(userID, targetID, action.result, reason)
@@ -303,7 +303,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 // device ID differs only in case.
 func (r *Room) checkRemovalTarget(typedID, targetID, deviceID string) error {
 	loginIDs, _ := event.ListLoginIDs(typedID) // resolveMember has validated typedID.
-	isAccepted := r.MayBeInRoom(targetID)
+	isAccepted := r.Attendees.MayBeInRoom(targetID)
 	for entry := range r.Roster.ListEntries() {
 		if entry.UserID == targetID && (deviceID == "" || entry.Content.DeviceId == deviceID) {
 			return nil

@@ -69,20 +69,20 @@ func (r *Room) authorizeEvent(body *pb.Event) error {
 	if body.GetCallGrant() != nil { // It is no control event.
 		return nil
 	}
-	return r.GetState().AuthorizeAfterJoin(body)
+	return roomgraph.Attendance{Graph: r.GetState()}.AuthorizeAfterJoin(body)
 }
 
 // mayHaveAdmission assumes one for another server's absent account only if the room takes knocks.
 func (r *Room) mayHaveAdmission(userID string) bool {
-	return r.IsInRoom(userID) || r.Admissions.GetGate().KnockWhenLocked && r.MayBeInRoom(userID)
+	return r.IsInRoom(userID) || r.Admissions.GetGate().KnockWhenLocked && r.Attendees.MayBeInRoom(userID)
 }
 
 // inviteAdmittedModerator invites a moderator whom only an admission lets into the room, if inviterID may. The auth rules know no
 // admission, so that user could otherwise send no event.
 func (r *Room) inviteAdmittedModerator(inviterID, userID string, commit func(*pb.Event, error) error) error {
 	invite := event.NewMemberBody(inviterID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")
-	if r.GetSettings().GetUserLevel(userID) < roomgraph.ModeratorLevel || !r.Attendees.NeedsInvite(userID) || r.authorizeEvent(invite) != nil {
-		return nil
+	if r.GetSettings().GetUserLevel(userID) >= roomgraph.ModeratorLevel && r.Attendees.NeedsInvite(userID) && r.authorizeEvent(invite) == nil {
+		return commit(invite, nil)
 	}
-	return commit(invite, nil)
+	return nil
 }

@@ -18,17 +18,17 @@ func (a *Attendees) NeedsInvite(userID string) bool {
 
 // MayBeInRoom is IsInRoom for the target of a moderator. It includes a user who is admitted and has not entered yet. Only its home
 // server knows whether an absent account has an admission, so the others assume that it has.
-func (r *Room) MayBeInRoom(userID string) bool {
-	serverName := event.GetServerName(userID)
+func (a *Attendees) MayBeInRoom(userID string) bool {
+	r, serverName := a.room, event.GetServerName(userID)
 	switch serverUser := r.GetState().GetMembership(event.FormatServerUserID(serverName)); {
 	case r.IsInRoom(userID):
 		return true
 	case r.Admissions.IsGuest(userID):
-		return r.Attendees.isEligible(userID) && r.GetState().WasAdmitted(serverName)
+		return a.isEligible(userID) && r.GetState().WasAdmitted(serverName)
 	case serverUser != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && serverUser != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
 		return false
 	}
-	return r.Attendees.NeedsInvite(userID) && (serverName != r.table.ServerName || r.Attendees.isEligible(userID))
+	return a.NeedsInvite(userID) && (serverName != r.table.ServerName || a.isEligible(userID))
 }
 
 // attendsWithoutInvite reports whether the local user userID is present as an attendee, or could return as one without an invite.
@@ -51,7 +51,7 @@ func (a *Attendees) EndAdmission(userID string) bool {
 
 // JoinModerators precedes each finalisation of a dirty room. It makes the local moderators who are in the call members, as their first
 // event would. A transfer and a later lock need that.
-func (r *Room) JoinModerators() {
+func JoinModerators(r *Room) {
 	a := &r.Attendees
 	if a.hasJoinedModerators || r.GetState().GetVersion() < event.RoomVersion4 {
 		return

@@ -15,7 +15,7 @@ func (g *GuestRecords) FindSponsor(roomID, userID string) string {
 	return cmp.Or(g.FindLink(roomID, event.GetGuestLinkID(userID)).GetCreatorId(), "@")
 }
 
-// FindSponsor implements call.RoomState.
-func (r roomState) FindSponsor(userID string) string {
-	return r.table.GuestRecords.FindSponsor(r.ID, userID)
+// FindSponsor implements call.Host.
+func (h CallHost) FindSponsor(roomID, userID string) string {
+	return h.GuestRecords.FindSponsor(roomID, userID)
 }
