@@ -1762,6 +1762,7 @@ type Admission struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ModeratorId string                 `protobuf:"bytes,1,opt,name=moderator_id,json=moderatorId,proto3" json:"moderator_id,omitempty"`
 	// Set if the guest rule admitted the user, in the name of the link's creator. It counts only while that rule is "direct".
+	// Only the entries of release 0.4 have it set, so a guest who has entered stays if the rule changes.
 	IsAutomatic bool `protobuf:"varint,2,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
 	// The JoinRules.salt of the lock that the admission passes. The fields below are set only with it.
 	LockId *uint64 `protobuf:"fixed64,3,opt,name=lock_id,json=lockId,proto3,oneof" json:"lock_id,omitempty"`

@@ -731,6 +731,7 @@ export type Admission = Message<"rollcall.v1.Admission"> & {
 
   /**
    * Set if the guest rule admitted the user, in the name of the link's creator. It counts only while that rule is "direct".
+   * Only the entries of release 0.4 have it set, so a guest who has entered stays if the rule changes.
    *
    * @generated from field: bool is_automatic = 2;
    */
