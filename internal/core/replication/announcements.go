@@ -51,6 +51,7 @@ func (a *announcer) startQueuedRounds() {
 		_, isLoaded := m.timedRooms[r]
 		if state := r.bootstrap; isLoaded && state != nil && state.phase != bootstrapJoining && !state.hasAnswer {
 			a.startRound(r)
+			a.sendAnnouncements(r) // The bootstrap may time out in this tick, before it would send them.
 			a.nextRoundAt = max(a.nextRoundAt, m.now.Add(-repeatBurstDuration)).Add(time.Duration(len(state.servers)) * repeatSpacing)
 		}
 	}

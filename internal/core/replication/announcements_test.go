@@ -52,8 +52,8 @@ func TestAnnouncementsDoNotGrowWithTheWaitingBootstraps(t *testing.T) {
 	for _, count := range countByHash {
 		totalCount += count
 	}
-	if totalCount > expectedMaxCount || len(countByHash) != roomCount {
-		t.Errorf("%d announcements named %d rooms in %v, expected at most %d for all %d rooms", totalCount, len(countByHash), duration, expectedMaxCount, roomCount)
+	if totalCount > expectedMaxCount || totalCount < expectedMaxCount-2*peerCount || len(countByHash) != roomCount {
+		t.Errorf("%d announcements named %d rooms in %v, expected just under %d for all %d rooms", totalCount, len(countByHash), duration, expectedMaxCount, roomCount)
 	}
 	s.bootstrapNewRoom("new")
 	if count := s.retryBootstraps(tickInterval)["new"]; count != peerCount {

@@ -21,3 +21,4 @@
 - [A server that returned to a room during its user's ban was never told](returning-server-not-told-of-a-ban.md)
 - [A server that had fetched an empty room without joining started a second call in it](stale-empty-copy-splits-room.md)
 - [Restarts enlarged every summary until summaries filled a link](summaries-grow-with-restarts.md)
+- [A queued round of announcements was lost with its bootstrap's timeout](round-of-announcements-is-lost.md)
