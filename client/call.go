@@ -114,6 +114,7 @@ type Call struct {
 type operation struct {
 	entry   *pb.Update
 	hand    pb.HandChange
+	isSent  bool
 	isDone  bool
 	receipt Receipt
 	err     error

@@ -48,10 +48,25 @@ func (f *heldFrame) tryDecryption(c *Call, now clock.Time) (isFinal bool) {
 		return true
 	}
 	f.plaintext, f.err = c.decryptFrame(now, f.Frame)
+	if errors.Is(f.err, ErrRejectedSender) {
+		// The sender's proof of its pin follows its entry by a round trip, and a summary lists it only once it speaks.
+		entry, isListed := c.findEntry(f.Sender)
+		if !isListed {
+			return true
+		}
+		member := c.membership.describeMember(entry)
+		if c.isRejected(member) {
+			return true
+		}
+		if member.MaySend() {
+			return false
+		}
+		f.err = ErrNoRightToSend
+	}
 	return !errors.Is(f.err, ErrMissingKey) && !errors.Is(f.err, ErrUnknownSender) && !errors.Is(f.err, ErrNoRightToSend)
 }
 
-// DecryptOrHold is like Decrypt, but holds a frame for up to 5 s while its key or its sender is unknown, so that the first
+// DecryptOrHold is like Decrypt, but holds a frame for up to 5 s while its key, its sender or the proof of a pin is unknown, so that the first
 // frames of a new speaker are not lost. A frame of a sender without the right to send decrypts only if that right arrives within 1 s.
 // A call holds at most 4 MiB, and then gives up the oldest frames.
 //

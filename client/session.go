@@ -365,7 +365,7 @@ func (c *Call) applyReply(reply *pb.Reply, now clock.Time) {
 	case requestUpdate:
 		c.update.isDone, c.update.receipt, c.update.err = true, receipt, err
 		if err == nil {
-			c.entry = c.update.entry
+			c.entry, c.updateEventID = c.update.entry, bytes.Clone(receipt.EventID)
 		}
 		c.update = nil
 	case requestLeave:
@@ -477,6 +477,10 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: c.buildJoin(now)}
 	case c.update != nil:
 		update := &pb.Update{IsSender: c.update.entry.IsSender, ApplicationData: c.update.entry.ApplicationData, Hand: c.update.hand}
+		if c.update.isSent && c.update.hand == pb.HandChange_HAND_CHANGE_RAISE {
+			update.IsRepetition, update.PreviousEventId = true, c.updateEventID
+		}
+		c.update.isSent = true
 		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: update}
 	default:
 		return never

@@ -130,6 +130,31 @@ func TestSilentMemberDelaysNoUnmuteAndEarlyFramesAreHeld(t *testing.T) {
 	}
 }
 
+func TestFramesAreHeldUntilTheirSenderHasProvedItsPin(t *testing.T) {
+	for _, isPinCorrect := range []bool{true, false} {
+		t.Run(fmt.Sprint("isPinCorrect=", isPinCorrect), func(t *testing.T) {
+			runWithFederation(t, func(t *testing.T, f *testFederation) {
+				alice, _ := f.joinListener(0, "alice", client.JoinOptions{PrefersSummary: true})
+				bob, _ := f.joinListener(1, "bob", client.JoinOptions{})
+				time.Sleep(time.Second)
+				listed, _ := bob.GetMember(bob.GetMembershipID())
+				pin, result := bob.client.GetIdentityKey(), "frame"
+				if !isPinCorrect {
+					pin, result = alice.client.GetIdentityKey(), client.ErrRejectedSender.Error()
+				}
+				requireSuccess(alice.client.PinIdentity(listed.UserID, listed.DeviceID, pin))
+				requireSuccess(bob.StartSpeaking(t.Context()))
+				var log deliveryLog
+				for range 200 {
+					alice.DecryptOrHold(requireValue(bob.Encrypt([]byte("frame"))), log.addResult)
+					time.Sleep(time.Millisecond)
+				}
+				log.requireResults(t, slices.Repeat([]string{result}, 200)...)
+			})
+		})
+	}
+}
+
 func TestHeldFramesAreBoundedAndChangeNoState(t *testing.T) {
 	runWithFederation(t, func(t *testing.T, f *testFederation) {
 		alice, bob := f.joinSender(0, "alice"), f.joinSender(1, "bob")

@@ -33,7 +33,9 @@ func (s Stage) MaySend() bool { return event.MaySend(s.Role) }
 
 // stageHolder is the part of a Call that follows the stage. The call's mutex guards it.
 type stageHolder struct {
-	stageOwner *Call
+	// updateEventID is that of the last acknowledged Update.
+	updateEventID []byte
+	stageOwner    *Call
 	// lastRole is that of the last own roster entry, of any membership.
 	lastRole pb.StageRole
 }

@@ -21,7 +21,7 @@ const (
 
 	// A member may ask for the recipients of 5 messages a second, and 20 at once.
 	costPerRecipientQuery, recipientQueryBurst = 200 * time.Millisecond, 4 * time.Second
-	// Its bundles have four times that rate, for their repetitions, and 32 KiB a second. The burst fits the largest twice.
+	// Its first bundles have four times that rate, and 32 KiB a second. The burst fits the largest twice. Repetitions have as much again.
 	costPerBundle, costPerBundleByte, bundleBurst = 50 * time.Millisecond, time.Second / (32 << 10), 10 * time.Second
 )
 
@@ -30,10 +30,26 @@ var (
 )
 
 // messageLimiters is the part of a member that limits its sealed messages.
-type messageLimiters struct{ recipientQueries, messageBundles clock.Allowance }
+type messageLimiters struct {
+	recipientQueries clock.Allowance
+	// A refusal of a first bundle is final, so the repetitions of other messages must not cause one.
+	firstBundles, repeatedBundles bundleAllowance
+	// lastMessageSequence is the greatest sequence number of an allowed bundle.
+	lastMessageSequence uint64
+}
+
+type bundleAllowance struct{ count, size clock.Allowance }
 
 func (m *messageLimiters) allowBundle(bundle *pb.KeyRouteMessage, burst time.Duration, now clock.Time) bool {
-	return m.messageBundles.TrySpend(now, costPerBundle+time.Duration(len(bundle.Ciphertexts))*costPerBundleByte, burst)
+	allowance := &m.firstBundles
+	if bundle.KeyIndex <= m.lastMessageSequence {
+		allowance = &m.repeatedBundles
+	}
+	if !allowance.count.TrySpend(now, costPerBundle, burst) || !allowance.size.TrySpend(now, time.Duration(len(bundle.Ciphertexts))*costPerBundleByte, burst) {
+		return false
+	}
+	m.lastMessageSequence = max(m.lastMessageSequence, bundle.KeyIndex)
+	return true
 }
 
 // messageRouter has the methods of a room for sealed messages. They need its mutex.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -67,6 +68,12 @@ func (s *session) handleRosterQuery(requestID uint32, query *pb.RosterQuery) err
 func (o *outbox) fillPage(page *pb.RosterPage, query *pb.RosterQuery, now clock.Time) error {
 	r := o.room
 	candidates := r.byName.ensureIndex(r.byHandle).listAfter(query.AfterUserId, query.AfterDeviceId)
+	if len(query.MembershipId) > 0 {
+		candidates = nil
+		if found := r.byID[event.MembershipID(query.MembershipId)]; found != nil {
+			candidates = []*member{found}
+		}
+	}
 	cost := computeMessageCost(int(query.Limit) * 10)
 	if query.Search != "" {
 		cost += time.Duration(len(candidates)) * costPerScannedMember

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"unicode"
@@ -14,6 +15,9 @@ import (
 func ValidateRosterQuery(query *pb.RosterQuery) error {
 	if query.Limit < 1 || query.Limit > limits.MaxRosterPageSize {
 		return fmt.Errorf("the limit of a roster query is %d, expected 1 to %d", query.Limit, limits.MaxRosterPageSize)
+	}
+	if size := len(query.MembershipId); size != 0 && size != sha256.Size {
+		return fmt.Errorf("a roster query has a membership_id of %d bytes, expected %d", size, sha256.Size)
 	}
 	for _, text := range [...]string{query.Search, query.AfterUserId, query.AfterDeviceId} {
 		if len(text) > limits.MaxUserIDSize || !utf8.ValidString(text) {

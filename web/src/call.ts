@@ -380,14 +380,24 @@ export class Call {
   }
 
   /**
-   * Like `decrypt`, but waits for up to 5 s while the frame's key or its sender is unknown, so that the first frames of a
-   * new speaker are not lost. A sender's right to send must arrive within 1 s of its frame.
+   * Like `decrypt`, but waits for up to 5 s while the frame's key, its sender or the proof of a pin is unknown, so that
+   * the first frames of a new speaker are not lost. A sender's right to send must arrive within 1 s of its frame.
    * A call holds at most 4 MiB, and then gives up the oldest frames. Do not await one result
    * before passing the next frame: those under one key settle in order, and a held frame delays no other.
    */
   async decryptOrHold({ sender, data }: Frame): Promise<Bytes> {
     const frame = { sender, data: copyBytes(data) };
-    return this.#heldFrames.addFrame(sender, data.byteLength, () => this.decrypt(frame));
+    // The sender's proof of its pin follows its entry by a round trip, and a summary lists it only once it speaks.
+    const isProofAwaited = () => this.getMember(sender)?.isRejected === false;
+    const decrypt = () =>
+      this.decrypt(frame).catch((error: unknown) => {
+        // P9: the wait for that proof must not extend the wait for the right to send.
+        const isBlocked = error instanceof FrameError && error.code === "rejected-sender";
+        throw isBlocked && isProofAwaited() && !this.getMember(sender)?.maySend
+          ? new FrameError("not-permitted")
+          : error;
+      });
+    return this.#heldFrames.addFrame(sender, data.byteLength, decrypt, isProofAwaited);
   }
 
   /**
@@ -476,6 +486,17 @@ export class Call {
     if (!departed) return this.getMember(id);
     const { userId, deviceId } = departed;
     return this.getRoster().find((member) => member.userId === userId && member.deviceId === deviceId) ?? departed;
+  }
+
+  /**
+   * Asks the server for the device of a member that a summary omits, so that `findLatestMember` knows it.
+   * @internal
+   */
+  async fetchUnlistedMember(id: MembershipId, signal: AbortSignal): Promise<void> {
+    if (!/^[0-9a-f]{64}$/.test(id)) return;
+    const { members } = await this.#session.queries.queryRoster({ limit: 1 }, signal, id);
+    const member = members.find((listed) => listed.id === id);
+    if (member && !this.getMember(id)) this.#history.recordUnlisted(member);
   }
 
   #getActiveMembership(): Membership | undefined {

@@ -70,11 +70,12 @@ export class Client {
   }
 
   /**
-   * Returns the URL of the node that last answered a connection, or of the next one to try.
+   * Returns the server's known URLs. The first is that of the node that last answered a connection, or the next to try.
    * @internal
    */
-  getPreferredUrl(): string {
-    return this.#device.serverUrls.getFirst();
+  getServerUrls(): Required<Pick<ServerOptions, "serverUrl" | "fallbackUrls">> {
+    const [serverUrl = "", ...fallbackUrls] = this.#device.serverUrls.listUrls();
+    return { serverUrl, fallbackUrls };
   }
 
   /**

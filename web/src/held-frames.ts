@@ -17,6 +17,7 @@ interface PendingFrame<Source, Result> {
   readonly size: number;
   readonly arrivedAt: number;
   readonly decrypt: () => Promise<Result>;
+  readonly isProofAwaited: () => boolean;
   readonly result: Deferred<Result>;
   /** The last failure of `decrypt`. */
   error?: Error;
@@ -42,10 +43,25 @@ export class HeldFrames<Source, Result> {
 
   constructor(private readonly clock: Pick<Clock, "getTime" | "startTimer">) {}
 
-  /** Settles like `decrypt`, which it repeats after each `retryFrames` while the key, the sender or its right is missing. */
-  addFrame(source: Source, size: number, decrypt: () => Promise<Result>): Promise<Result> {
+  /**
+   * Settles like `decrypt`, which it repeats after each `retryFrames` while the key, the sender or its right is missing,
+   * or while the sender is rejected and `isProofAwaited`.
+   */
+  addFrame(
+    source: Source,
+    size: number,
+    decrypt: () => Promise<Result>,
+    isProofAwaited = () => false,
+  ): Promise<Result> {
     const arrivedAt = this.clock.getTime();
-    const frame = { source, size: size + frameOverhead, arrivedAt, decrypt, result: new Deferred<Result>() };
+    const frame = {
+      source,
+      size: size + frameOverhead,
+      arrivedAt,
+      decrypt,
+      isProofAwaited,
+      result: new Deferred<Result>(),
+    };
     const queue = this.#queues.get(source) ?? {
       tail: Promise.resolve(),
       taskCount: 0,
@@ -151,8 +167,10 @@ async function tryFrame<Source, Result>(
     return () => frame.result.resolve(plaintext);
   } catch (cause) {
     const error = (frame.error = convertToError(cause));
+    const code = error instanceof FrameError ? error.code : "";
     const isEarly =
-      error instanceof FrameError && ["missing-key", "unknown-sender", "not-permitted"].includes(error.code);
+      ["missing-key", "unknown-sender", "not-permitted"].includes(code) ||
+      (code === "rejected-sender" && frame.isProofAwaited());
     return isEarly ? undefined : () => frame.result.reject(error);
   }
 }

@@ -69,6 +69,8 @@ export class LiveKitAttachment {
   readonly #removeListeners: (() => void)[];
   /** The membership and the SFU that `#connection` serves. It is empty while the call has no membership. */
   #target = "";
+  /** Whether the room stays disconnected until the call has reconnected. */
+  #isPaused = false;
   #controller = new AbortController();
   #connection: Promise<void>;
   #closure: Promise<void> | undefined;
@@ -98,6 +100,9 @@ export class LiveKitAttachment {
       call.on("room", () => this.#followCall()),
       call.on("stage", () => this.#devices.handleRightsChange()),
     ];
+    const followCall = () => this.#followCall();
+    this.room.on(RoomEvent.ConnectionStateChanged, followCall);
+    this.#removeListeners.push(() => this.room.off(RoomEvent.ConnectionStateChanged, followCall));
     // An export limits the key's steps. Without a published track, the first frame would wait for a rotation.
     if (format === keyProviderPageFormat) {
       this.#removeListeners.push(
@@ -145,12 +150,14 @@ export class LiveKitAttachment {
     if (phase === "leaving" || phase === "ended") return void this.close();
     const sfuUrl = this.#options.sfuUrl ?? this.#call.getRoom()?.settings.sfu_url;
     const target = phase === "joining" ? "" : JSON.stringify([this.#call.getMembershipId(), sfuUrl]);
-    if (target === this.#target) return;
-    this.#target = target;
+    // P6: a browser connects one WebSocket to an address at a time, so a hung dial of LiveKit could block the call's.
+    const isPaused = phase === "reconnecting" && (this.#isPaused || this.room.state !== ConnectionState.Connected);
+    if (target === this.#target && isPaused === this.#isPaused) return;
+    [this.#target, this.#isPaused] = [target, isPaused];
     this.#devices.handleRightsChange();
     this.#controller.abort();
     const { signal } = (this.#controller = new AbortController());
-    if (target) this.#connection = this.#connection.then(() => this.#stayConnected(signal));
+    if (target && !isPaused) this.#connection = this.#connection.then(() => this.#stayConnected(signal));
   }
 
   /** Returns once `signal` has aborted and the room is disconnected. */

@@ -17,6 +17,16 @@ export class MemberHistory {
       if (kind === "added") this.#departedMembers.delete(member.id);
       else if (kind === "removed") this.#departedMembers.set(member.id, member);
     }
+    this.#forgetOldest();
+  }
+
+  /** Remembers a member that a summary omits, as if it had left. */
+  recordUnlisted(member: Member): void {
+    this.#departedMembers.set(member.id, member);
+    this.#forgetOldest();
+  }
+
+  #forgetOldest(): void {
     for (const id of this.#departedMembers.keys()) {
       if (this.#departedMembers.size <= maxDepartedCount) break;
       this.#departedMembers.delete(id);

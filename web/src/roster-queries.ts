@@ -1,6 +1,6 @@
 // Pages of the whole roster, for a device that may have only its summary.
 
-import { encodeText } from "./bytes.js";
+import { decodeHex, encodeText } from "./bytes.js";
 import { type Clock, millisecond, second, Timer } from "./clock.js";
 import type { FrameDates } from "./dating.js";
 import { ServerError } from "./errors.js";
@@ -50,7 +50,8 @@ export class RosterQueries {
     private readonly clock: Clock,
   ) {}
 
-  async queryRoster(query: RosterQuery, signal?: AbortSignal): Promise<RosterPage> {
+  /** `membershipId` asks the server for only that member. The page can still have another one. */
+  async queryRoster(query: RosterQuery, signal?: AbortSignal, membershipId = ""): Promise<RosterPage> {
     const { search = "", after, limit = defaultPageSize } = query;
     const value = { search, afterUserId: after?.userId ?? "", afterDeviceId: after?.deviceId ?? "", limit };
     if (!Number.isInteger(limit) || limit < 1 || limit > maxPageSize)
@@ -70,7 +71,7 @@ export class RosterQueries {
         return;
       }
       const connection = membership?.isAttached(transport.active) ? transport.active : undefined;
-      connection?.send({ case: "rosterQuery", value }, requestId);
+      connection?.send({ case: "rosterQuery", value: { ...value, membershipId: decodeHex(membershipId) } }, requestId);
       pending.timer.start(connection ? maxFrameAge : retryInterval);
     };
     const pending = { result: new Deferred<RosterPage>(), timer: new Timer(this.clock, tryQuery) };

@@ -7,13 +7,13 @@ import { convertToError, RemovedError, ServerError } from "./errors.js";
 import { Deferred } from "./events.js";
 import { supersedeWrites } from "./failover-fetch.js";
 import { ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
-import type {
+import {
   HandChange,
-  MembershipEnded,
-  RoomState,
-  ServerFrame,
-  ServerMessage,
-  Welcome,
+  type MembershipEnded,
+  type RoomState,
+  type ServerFrame,
+  type ServerMessage,
+  type Welcome,
 } from "./generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import type { MembershipId } from "./identity.js";
@@ -121,7 +121,10 @@ export class Session implements TransportListener {
     readonly changes: Partial<Entry>;
     readonly hand: HandChange | undefined;
     readonly result: Deferred<Receipt>;
+    isSent?: boolean;
   }[] = [];
+  /** That of the last acknowledged update. */
+  #updateEventId: Uint8Array = new Uint8Array();
   /** The acknowledged updates of a sender that cannot encrypt yet. */
   readonly #unfinishedUpdates: { readonly result: Deferred<Receipt>; readonly receipt: Receipt }[] = [];
   /** The own roster entry that `#restoreEntry` compared last. */
@@ -204,7 +207,7 @@ export class Session implements TransportListener {
     return result;
   }
 
-  /** Sends the Leave before it returns, so it works while a page unloads. */
+  /** Sends the Leave before it returns, so it works while a page unloads, unless the browser has closed the socket. */
   leave(mayRejoin = false): Deferred<Receipt | undefined> {
     if (this.stage !== "active") return this.#left;
     this.#mayRejoin = mayRejoin;
@@ -539,10 +542,16 @@ export class Session implements TransportListener {
     };
     const { hand } = update;
     this.#sendRequest(connection, {
-      createBody: () => ({ case: "update", value: { ...entry, ...(hand && { hand }) } }),
+      createBody: () => {
+        const isRepetition = update.isSent === true && hand === HandChange.RAISE;
+        update.isSent = true;
+        const repetition = isRepetition && { isRepetition, previousEventId: this.#updateEventId };
+        return { case: "update", value: { ...entry, ...(hand && { hand }), ...repetition } };
+      },
       isNeeded: () => this.#updates[0] === update && membership.isAttached(connection),
       onReceipt: (receipt) => {
         this.entry = entry;
+        this.#updateEventId = Uint8Array.from(receipt.eventId);
         if (hand) update.result.resolve(receipt);
         else this.#unfinishedUpdates.push({ result: update.result, receipt });
         this.#finishUpdates();

@@ -201,9 +201,21 @@ export function attachReceiver(
   const requestKey = (data: Uint8Array<ArrayBuffer>) => void call.decrypt({ sender, data }).catch(() => undefined);
   const attachment = new Attachment(call, connection, rtpReceiver, "decrypt", options, requestKey);
   let device: Member | undefined;
+  // A summary omits a muted listener, whose next membership could then not be matched with `sender`.
+  let lookup: { readonly id: MembershipId; readonly controller: AbortController } | undefined;
+  const lookUpDevice = (id: MembershipId) => {
+    if (lookup?.id === id) return;
+    lookup?.controller.abort();
+    const { signal } = (lookup = { id, controller: new AbortController() }).controller;
+    call.fetchUnlistedMember(id, signal).then(
+      () => !signal.aborted && sender === id && setSender(id),
+      () => undefined,
+    );
+  };
   const setSender = (id: MembershipId) => {
     device = call.findLatestMember(id) ?? (id === sender ? device : undefined);
     sender = device?.id ?? id;
+    if (!device) lookUpDevice(id);
     attachment.sendKeys(async () => ({
       type: "receiverKeys",
       isForbidden: call.getMember(sender)?.maySend === false,
@@ -211,6 +223,7 @@ export function attachReceiver(
     }));
   };
   attachment.cleanups.push(
+    () => lookup?.controller.abort(),
     call.on("receiverKey", (id) => id === sender && setSender(id)),
     call.on("state", () => setSender(sender)),
     call.on("roster", (changes) => {

@@ -195,6 +195,36 @@ func TestMessageLimits(t *testing.T) {
 	})
 }
 
+// The sender stays just within both limits, and repeats each message four times for the recipients that send no receipt.
+func TestRepetitionsLeaveTheRateOfNewMessagesAlone(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		options := []deviceOptions{{id: "sender"}, {id: "reader", server: serverB}}
+		for index := range 5 {
+			options = append(options, deviceOptions{id: fmt.Sprint("silent", index), server: serverB, filterFrame: func(frame *pb.ServerFrame) bool {
+				for _, message := range frame.Messages {
+					for _, sealed := range message.GetMessageDelivery().GetMessages() {
+						clear(sealed.Ciphertext)
+					}
+				}
+				return true
+			}})
+		}
+		devices := f.joinMessageDevices(options...)
+		var recipientIDs []client.MembershipID
+		expected := statusesByDevice{}
+		for _, d := range devices[1:] {
+			recipientIDs, expected[d.id] = append(recipientIDs, d.GetMembershipID()), client.MessageUnconfirmed
+		}
+		expected["reader"] = client.MessageDelivered
+		var sending sync.WaitGroup
+		for index := range 300 {
+			sending.Go(func() { devices[0].requireStatuses(fmt.Sprintf("%-1024d", index), expected, recipientIDs...) })
+			time.Sleep(200 * time.Millisecond)
+		}
+		sending.Wait()
+	})
+}
+
 // The servers' links and the chair's have 3.3 Mbit/s. A speaker joins while the votes fill them.
 func TestVotesOfAHallArriveBehindKeys(t *testing.T) {
 	slow.SkipIfShort(t)

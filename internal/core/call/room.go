@@ -63,8 +63,8 @@ type Room struct {
 	// own has this server's entries.
 	own   *roster.Origin
 	state RoomState
-	// ChangeHand returns the hand_raised_at_us of entry after change. The owner sets it.
-	ChangeHand func(entry *roster.Entry, change pb.HandChange) (raisedAtUs int64, err error)
+	// ChangeHand returns the hand_raised_at_us of entry after update. The owner sets it.
+	ChangeHand func(entry *roster.Entry, update *pb.Update) (raisedAtUs int64, err error)
 	// UndecidedEntries has the hidden entries of other servers that the previous leader may have shown. The owner sets it, and passes
 	// a change to PublishRoom for each that it deletes.
 	UndecidedEntries []*roster.Entry

@@ -219,7 +219,7 @@ func (m *Machine) handleUpdate(s *session, requestID uint32, update *pb.Update) 
 		return err
 	}
 	entry := s.membership.entry
-	handUs, err := s.membership.room.ChangeHand(entry, update.Hand)
+	handUs, err := s.membership.room.ChangeHand(entry, update)
 	if err != nil {
 		return err
 	}

@@ -296,8 +296,8 @@ func (s *Stage) RequireVersion() error {
 }
 
 // changeHand is call.Room.ChangeHand.
-func (s *Stage) changeHand(entry *roster.Entry, change pb.HandChange) (raisedAtUs int64, err error) {
-	switch change {
+func (s *Stage) changeHand(entry *roster.Entry, update *pb.Update) (raisedAtUs int64, err error) {
+	switch update.Hand {
 	case pb.HandChange_HAND_CHANGE_UNSPECIFIED:
 		return entry.Content.HandRaisedAtUs, nil
 	case pb.HandChange_HAND_CHANGE_LOWER:
@@ -309,9 +309,13 @@ func (s *Stage) changeHand(entry *roster.Entry, change pb.HandChange) (raisedAtU
 		if s.updateEntry(entry); entry.Stage.HandRaisedAtUs != 0 {
 			return entry.Stage.HandRaisedAtUs, nil
 		}
+		// A device has one Update in flight, so an entry that follows its last acknowledged one is from the first copy of this one.
+		if update.IsRepetition && entry.Content.HandRaisedAtUs != 0 && string(entry.EventID[:]) != string(update.PreviousEventId) {
+			return entry.Content.HandRaisedAtUs, nil
+		}
 		return s.loadGrants().Clock.NextStamp(s.room.table.Clock.WallTime()), nil
 	}
-	return 0, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "hand is %d, expected 0 to %d", change, pb.HandChange_HAND_CHANGE_LOWER)
+	return 0, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "hand is %d, expected 0 to %d", update.Hand, pb.HandChange_HAND_CHANGE_LOWER)
 }
 
 // IsInUse reports whether the room has a stage or a grant.

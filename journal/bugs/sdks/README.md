@@ -55,3 +55,8 @@
 - [Devices lost their memberships while they dialled stopped or hung nodes](redial-outlasts-the-grace-period.md)
 - [After an outage of minutes, Firefox reconnected up to 49 s late](firefox-redials-late.md)
 - [Frames from an outage cancelled a distant device's redial](old-frames-cancel-a-redial.md)
+- [A reconnection raised a hand that a moderator had lowered](repeated-raise-undoes-a-lowering.md)
+- [One silent recipient made messages to the others fail](repetitions-use-up-the-message-rate.md)
+- [With a summary, a new speaker's frames were lost](summary-loses-a-speakers-frames.md)
+- [A redial of a hung LiveKit gateway blocked the device's resume](livekit-redial-blocks-the-resume.md)
+- [The page's waiting room stayed on a lost node](waiting-room-stays-on-a-lost-node.md)

@@ -26,4 +26,4 @@ The effect on a restart of 100,000 devices was not measured.
 
 **Wrong guess.** The first version also swept a joiner's URLs that had a dial in progress, and an existing test showed that this delayed its backoff.
 
-**Not covered.** Several IP addresses behind one URL still get the regular schedule.
+**Not covered.** A device whose own path returns 4 to 5 s after the server [can still be late](../../../test/known-issues/late-path-among-stopped-nodes) among many lost nodes. Several IP addresses behind one URL still get the regular schedule.

@@ -851,6 +851,10 @@ type Update struct {
 	IsSender        bool                   `protobuf:"varint,1,opt,name=is_sender,json=isSender,proto3" json:"is_sender,omitempty"`
 	ApplicationData []byte                 `protobuf:"bytes,2,opt,name=application_data,json=applicationData,proto3" json:"application_data,omitempty"`
 	Hand            HandChange             `protobuf:"varint,45,opt,name=hand,proto3,enum=rollcall.v1.HandChange" json:"hand,omitempty"`
+	// Set if an earlier copy of this raise may have been applied. The server then raises no hand that was lowered after that copy.
+	IsRepetition bool `protobuf:"varint,180,opt,name=is_repetition,json=isRepetition,proto3" json:"is_repetition,omitempty"`
+	// With `is_repetition`: the `Receipt.event_id` of the last Update that was acknowledged, if there is one.
+	PreviousEventId []byte `protobuf:"bytes,181,opt,name=previous_event_id,json=previousEventId,proto3" json:"previous_event_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -904,6 +908,20 @@ func (x *Update) GetHand() HandChange {
 		return x.Hand
 	}
 	return HandChange_HAND_CHANGE_UNSPECIFIED
+}
+
+func (x *Update) GetIsRepetition() bool {
+	if x != nil {
+		return x.IsRepetition
+	}
+	return false
+}
+
+func (x *Update) GetPreviousEventId() []byte {
+	if x != nil {
+		return x.PreviousEventId
+	}
+	return nil
 }
 
 // Leave hangs up. It is idempotent, and works on a connection that has not resumed.
@@ -1317,7 +1335,9 @@ type RosterQuery struct {
 	AfterUserId   string `protobuf:"bytes,2,opt,name=after_user_id,json=afterUserId,proto3" json:"after_user_id,omitempty"`
 	AfterDeviceId string `protobuf:"bytes,3,opt,name=after_device_id,json=afterDeviceId,proto3" json:"after_device_id,omitempty"`
 	// From 1 to 500.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, the page has only this member, or none. A server of release 0.4 ignores it.
+	MembershipId  []byte `protobuf:"bytes,180,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1398,13 @@ func (x *RosterQuery) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *RosterQuery) GetMembershipId() []byte {
+	if x != nil {
+		return x.MembershipId
+	}
+	return nil
 }
 
 // RosterPage is for display only: its members get no keys.
@@ -4060,11 +4087,13 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\n" +
 	"WriteEpoch\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"}\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd0\x01\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\x12+\n" +
-	"\x04hand\x18- \x01(\x0e2\x17.rollcall.v1.HandChangeR\x04hand\"^\n" +
+	"\x04hand\x18- \x01(\x0e2\x17.rollcall.v1.HandChangeR\x04hand\x12$\n" +
+	"\ris_repetition\x18\xb4\x01 \x01(\bR\fisRepetition\x12+\n" +
+	"\x11previous_event_id\x18\xb5\x01 \x01(\fR\x0fpreviousEventId\"^\n" +
 	"\x05Leave\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -4092,12 +4121,13 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x0fIdentityRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\"6\n" +
 	"\tPinReport\x12)\n" +
-	"\x10rejected_members\x18\x01 \x03(\rR\x0frejectedMembers\"\x87\x01\n" +
+	"\x10rejected_members\x18\x01 \x03(\rR\x0frejectedMembers\"\xad\x01\n" +
 	"\vRosterQuery\x12\x16\n" +
 	"\x06search\x18\x01 \x01(\tR\x06search\x12\"\n" +
 	"\rafter_user_id\x18\x02 \x01(\tR\vafterUserId\x12&\n" +
 	"\x0fafter_device_id\x18\x03 \x01(\tR\rafterDeviceId\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x97\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12$\n" +
+	"\rmembership_id\x18\xb4\x01 \x01(\fR\fmembershipId\"\x97\x01\n" +
 	"\n" +
 	"RosterPage\x12\x1d\n" +
 	"\n" +

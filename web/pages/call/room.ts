@@ -32,9 +32,9 @@ export class Room {
     readonly roomId: string,
   ) {}
 
-  /** Uses the node that the call is connected to, so it must not be kept for a later request. */
+  /** Starts at the node that the call is connected to, and moves to another if that fails. */
   get services(): Services {
-    return createServices({ serverUrl: this.client.getPreferredUrl(), token: this.token });
+    return createServices({ ...this.client.getServerUrls(), token: this.token });
   }
 
   get hasStage(): boolean {

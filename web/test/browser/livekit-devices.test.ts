@@ -106,6 +106,19 @@ test("a device that is turned off during a reconnection stays off", async (conte
   }
 });
 
+test("LiveKit does not redial while the call reconnects, since that could block the call's own dial", async (context) => {
+  const call = await startCall(context);
+  await call.speaker.blockSignalling();
+  process.kill(server.pid, "SIGSTOP");
+  try {
+    await call.waitForStatus({ roomState: "disconnected" });
+  } finally {
+    process.kill(server.pid, "SIGCONT");
+  }
+  await call.speaker.unblock();
+  await call.waitForMedia();
+});
+
 test("devices that are unpublished together stay off", async (context) => {
   const call = await startCall(context);
   await call.speaker.selectAll(false, "unpublishTrack");

@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { createServices, JoinRule } from "@rollcall/client";
 import { joinCall, launchBrowser, pressButton, waitForStatus } from "../support/browser.js";
 import { Cluster } from "../support/cluster.js";
+import { findRow, pressVisible, shareGuestLink, timeoutMs, Visitors } from "../support/hall.js";
 import { waitUntil } from "../support/wait.js";
 
 const browser = await launchBrowser();
@@ -37,7 +38,7 @@ async function startNodes(context: TestContext) {
   const [follower, otherFollower] = nodes.filter((node) => node !== leader);
   assert.ok(follower && otherFollower);
   const { rooms } = createServices({ serverUrl: leader.url, token: server.token });
-  return { server, roomId: cluster.description.room_id, rooms, page, leader, follower, otherFollower };
+  return { cluster, server, roomId: cluster.description.room_id, rooms, page, leader, follower, otherFollower };
 }
 
 test("after the loss of its node, the call page survives a network outage", async (context) => {
@@ -79,6 +80,29 @@ test("after the loss of its node, the call page follows the room and moderates i
   await pressButton(page, "Make public");
   await page.getByRole("banner").getByText("Public").waitFor();
   assert.equal((await rooms.getRoom({ roomId })).joinRule, JoinRule.PUBLIC);
+});
+
+test("after the loss of their node, the waiting room and its guest move to another", async (context) => {
+  const { cluster, server, follower, otherFollower } = await startNodes(context);
+  const visitors = new Visitors(cluster, browser);
+  context.after(() => visitors.closePages());
+  const firstChair = await visitors.createHall("Budget hearing");
+  await pressVisible(firstChair, "Open the call");
+  const link = await shareGuestLink(firstChair);
+  const { room } = Object.fromEntries(new URLSearchParams(new URL(link).hash.slice(1)));
+  const chair = await visitors.openLink(
+    `${follower.url}/#${new URLSearchParams({ token: server.token, room: room ?? "" })}`,
+  );
+  await joinCall(chair, "Alice");
+  const guest = await visitors.enterAsGuest(link.replace(server.url, follower.url), "Ana");
+  await waitForStatus(guest, "Waiting", timeoutMs);
+  await findRow(chair, "Waiting room", "Ana").waitFor();
+
+  process.kill(follower.pid, "SIGKILL");
+  await visitors.enterAsGuest(link.replace(server.url, otherFollower.url), "Ben");
+  await findRow(chair, "Waiting room", "Ben").waitFor();
+  await pressVisible(findRow(chair, "Waiting room", "Ana"), "Admit");
+  await waitForStatus(guest, "Listening", timeoutMs);
 });
 
 test("the federation view outlasts its node, and shows a new leader, a warning, and what it cannot know", async (context) => {

@@ -18,6 +18,8 @@ export interface MediaListener {
 export class MediaConnection {
   state: MediaState = "absent";
   #worker: Worker | undefined;
+  /** The worker for the first URL. */
+  #idleWorker: Worker | undefined;
   #href: string | undefined;
   readonly #resultListeners = new Map<number, (isConfirmed: boolean) => void>();
   #frameCount = 0;
@@ -25,7 +27,11 @@ export class MediaConnection {
   constructor(
     private readonly roomId: string,
     private readonly listener: MediaListener,
-  ) {}
+  ) {
+    // A guest learns the URL only after its admission, and the node that has served the page may be lost by then.
+    this.#idleWorker = createWorker();
+    this.#idleWorker.onerror = () => (this.#idleWorker = undefined);
+  }
 
   /** Replaces the connection, unless it is to that forwarder already. */
   setUrl(mediaUrl: URL | undefined): void {
@@ -36,7 +42,7 @@ export class MediaConnection {
     this.#resultListeners.clear();
     [this.#href, this.#worker, this.state] = [href, undefined, href ? "connecting" : "absent"];
     if (!href) return;
-    this.#worker = new Worker("media-worker.js", { type: "module" });
+    [this.#worker, this.#idleWorker] = [this.#idleWorker ?? createWorker(), undefined];
     this.#worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => this.#handleMessage(data);
     this.#worker.onerror = () => (this.state = "failed");
     this.#postToWorker({ type: "connect", url: href });
@@ -95,4 +101,8 @@ function formatEndpoint(mediaUrl: URL, roomId: string): string {
   url.searchParams.set("room", roomId);
   url.searchParams.set("ping", "");
   return url.href;
+}
+
+function createWorker(): Worker {
+  return new Worker("media-worker.js", { type: "module" });
 }
