@@ -250,6 +250,39 @@ func TestFollowerRefusesAnotherIssuer(t *testing.T) {
 	nodes[2].expectFailure(formatStatement(first), "serve")
 }
 
+func TestStatusHasTheFailedCheckOfAFollower(t *testing.T) {
+	t.Parallel()
+	north, _ := startTwoOperators(t, executable)
+	north.startWithProvider(startIdentityProvider(t), "")
+	nodes, addresses := growToThreeNodes(t, north)
+	north.waitForOutput("3 nodes vote", "status")
+	requireSuccess(t, nodes[2].process.Stop())
+	// Only this node has a further provider, which it cannot reach.
+	unavailable := httptest.NewServer(http.NotFoundHandler())
+	defer unavailable.Close()
+	path := nodes[2].resolvePath("rollcall.toml")
+	requireSuccess(t, os.WriteFile(path, fmt.Appendf(nil, "%s\n[oidc_namespaces.staff]\nissuer = '%s'\naudience = 'rollcall'\n", readFile(t, path), unavailable.URL), 0o600))
+	requireSuccess(t, nodes[2].process.Start())
+	for _, node := range nodes {
+		waitUntil(t, convergenceLimit, func() error {
+			_, err := node.tryCommand("status")
+			return checkContains(fmt.Sprint(err), "exit status 1", "node "+addresses[2]+": the OIDC provider's keys cannot be fetched")
+		})
+	}
+}
+
+func TestAsSelectsTheAccountOfAnUnescapedName(t *testing.T) {
+	t.Parallel()
+	north, _ := startTwoOperators(t, executable)
+	provider := startIdentityProvider(t)
+	north.runCommand("room", "create", "Local", "--as", "josé")
+	north.startWithProvider(provider, "")
+	north.runCommand("room", "create", "Provided", "--token", provider.signToken(nil, map[string]any{"sub": "zoë"}))
+	north.waitForOutput("Provided", "room", "list", "--as", "@zoë:north.test")
+	north.waitForOutput("Provided", "room", "list", "--token", north.runCommand("token", "zoë"))
+	north.waitForOutput("Local", "room", "list", "--as", "josé")
+}
+
 func TestNewNodesAcceptTheProviderOfANewServer(t *testing.T) {
 	t.Parallel()
 	north, _ := startTwoOperators(t, executable)

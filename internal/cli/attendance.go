@@ -18,7 +18,7 @@ import (
 )
 
 // attendanceRow is one membership. Times are on its home server's wall clock. JoinedAt is zero if
-// the history lacks the join, and LeftAt if it has no leave.
+// the history lacks the join, and LeftAt if it has no leave, or one that follows an outage.
 type attendanceRow struct {
 	UserID          string    `json:"user_id"`
 	DeviceID        string    `json:"device_id"`
@@ -33,6 +33,8 @@ type attendanceRow struct {
 	Kind string `json:"kind"`
 	// hasJoined is false if the membership has only a hang-up, which is how a device cancels a join that was not admitted.
 	hasJoined bool
+	// leaveCreatedAt is the date of the earliest leave.
+	leaveCreatedAt time.Time
 }
 
 // attendanceRecord derives attendance from a room's events, in any order. Except in markEnded, it reads only signed
@@ -78,9 +80,12 @@ func (r *attendanceRecord) addEvent(signed *pb.SignedEvent) error {
 			profile := event.ReadProfile(entry)
 			row.JoinedAt, row.Name, row.Kind = createdAt, profile.Name, event.FormatKind(profile.Kind)
 		}
-	} else if leave := verified.Body.GetCallLeave(); row.LeftAt.IsZero() || createdAt.Before(row.LeftAt) {
+	} else if leave := verified.Body.GetCallLeave(); row.leaveCreatedAt.IsZero() || createdAt.Before(row.leaveCreatedAt) {
 		// A server that was restored from an old disk may sign a second leave.
 		row.DeviceID, row.LeftAt, row.LeaveReason = leave.DeviceId, createdAt, terminal.FormatEnum(leave.Reason)
+		if row.leaveCreatedAt = createdAt; leave.FollowsOutage {
+			row.LeftAt, row.DurationSeconds = time.Time{}, nil
+		}
 	}
 	row.hasJoined = row.hasJoined || verified.Body.GetCallLeave().GetReason() != pb.LeaveReason_LEAVE_REASON_HANG_UP
 	if !row.JoinedAt.IsZero() && !row.LeftAt.IsZero() {

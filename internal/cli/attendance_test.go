@@ -135,3 +135,18 @@ func TestCancelledJoinHasNoAttendanceRow(t *testing.T) {
 		t.Errorf("with an update before the hang-up, the rows are %+v, expected 2", rows)
 	}
 }
+
+func TestLeaveAfterAnOutageHasNoTime(t *testing.T) {
+	stream := signStream(t, "phone")
+	body := proto.CloneOf(stream[2].Body)
+	body.CreatedAtMs, body.GetCallLeave().FollowsOutage = body.CreatedAtMs-1, true
+	earlierLeave, err := event.Sign(body, testSigningKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, events := range [][]*event.Event{{stream[0], earlierLeave}, {stream[0], stream[2], earlierLeave}, {earlierLeave, stream[2], stream[0]}} {
+		if row := buildRecord(t, events...).listRows()[0]; !row.LeftAt.IsZero() || row.DurationSeconds != nil || row.LeaveReason == "" {
+			t.Errorf("the row is %+v, expected a reason without left_at or duration_s", row)
+		}
+	}
+}

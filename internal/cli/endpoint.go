@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -150,7 +151,47 @@ func (f configFlag) issueToken(user string, profile event.Profile, lifetime time
 	if serverName != loaded.ServerName {
 		return "", fmt.Errorf("user %q belongs to server %q, but %s configures server %q", user, serverName, f.Config, loaded.ServerName)
 	}
-	return auth.IssueNamedToken(secrets, "@"+localpart+":"+serverName, profile, time.Now().Add(lifetime))
+	userID, err := selectAccount(loaded, secrets, "@"+localpart+":"+serverName)
+	if err != nil {
+		return "", err
+	}
+	return auth.IssueNamedToken(secrets, userID, profile, time.Now().Add(lifetime))
+}
+
+// selectAccount returns typedID or its escaped form, whichever first has rooms. If neither has, only OIDC makes it the escaped one.
+func selectAccount(loaded config.Config, secrets *config.Secrets, typedID string) (string, error) {
+	userIDs, err := event.ListLoginIDs(typedID)
+	if err != nil {
+		return "", err
+	}
+	// The server may have a provider from its environment, so the rooms count even without hasProvider.
+	hasProvider := len(loaded.ListProviders()) > 0
+	if len(userIDs) > 1 {
+		for _, userID := range userIDs {
+			rooms, err := fetchLocalRooms(loaded, secrets, userID)
+			if len(rooms) > 0 {
+				return userID, nil
+			}
+			if err != nil && hasProvider {
+				return "", fmt.Errorf("%s is a local account or the OIDC account %s, and the server cannot be asked which has rooms: %w", typedID, userIDs[1], err)
+			}
+		}
+	}
+	if hasProvider {
+		return userIDs[len(userIDs)-1], nil
+	}
+	return typedID, nil
+}
+
+func fetchLocalRooms(loaded config.Config, secrets *config.Secrets, userID string) ([]client.MyRoom, error) {
+	token, tokenError := auth.IssueToken(secrets, userID, time.Now().Add(localTokenLifetime))
+	options, err := resolveLocalEndpoint(loaded, true)
+	options.Token = client.NewStaticToken(token)
+	services, err := newServices(options, cmp.Or(tokenError, err))
+	if err != nil {
+		return nil, err
+	}
+	return fetchMyRooms(context.Background(), services)
 }
 
 // adminFlags selects a server and its admin token.

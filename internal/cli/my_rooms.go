@@ -19,19 +19,9 @@ type roomListCommand struct {
 
 func (c *roomListCommand) Run(ctx context.Context, console *Console, services *client.Services) error {
 	if !c.Watch {
-		// The SDK's watch would retry a server that is down.
-		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
-		stream, err := services.MyRooms.WatchMyRooms(ctx, &pb.WatchMyRoomsRequest{})
-		if err == nil {
-			defer stream.Close()
-		}
-		defer cancel()
-		if err != nil || !stream.Receive() {
-			return cmp.Or(err, stream.Err())
-		}
-		var rooms []client.MyRoom
-		for _, room := range stream.Msg().Rooms {
-			rooms = append(rooms, client.DecodeMyRoom(room))
+		rooms, err := fetchMyRooms(ctx, services)
+		if err != nil {
+			return err
 		}
 		return printRoomList(console, rooms)
 	}
@@ -44,6 +34,24 @@ func (c *roomListCommand) Run(ctx context.Context, console *Console, services *c
 		}
 	}
 	return nil
+}
+
+func fetchMyRooms(ctx context.Context, services *client.Services) ([]client.MyRoom, error) {
+	// The SDK's watch would retry a server that is down.
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	stream, err := services.MyRooms.WatchMyRooms(ctx, &pb.WatchMyRoomsRequest{})
+	if err == nil {
+		defer stream.Close()
+	}
+	defer cancel()
+	if err != nil || !stream.Receive() {
+		return nil, cmp.Or(err, stream.Err())
+	}
+	var rooms []client.MyRoom
+	for _, room := range stream.Msg().Rooms {
+		rooms = append(rooms, client.DecodeMyRoom(room))
+	}
+	return rooms, nil
 }
 
 func printRoomList(console *Console, rooms []client.MyRoom) error {

@@ -76,6 +76,9 @@ func (n *Node) persistLog(ready raft.Ready) error {
 		return err
 	}
 	n.recordEntries(ready.Entries, replacesEntries)
+	if len(ready.Entries) > 0 {
+		n.copyProblem = ""
+	}
 	return nil
 }
 

@@ -5,16 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/config"
@@ -44,6 +48,8 @@ type machine struct {
 	secret                    []byte
 	host                      *memnet.Host
 	files                     *vfs.MemFS
+	// lacksCopySpace fails the files of each copy of the leader's store.
+	lacksCopySpace atomic.Bool
 	// listenAddress replaces address for a machine that the others cannot dial.
 	listenAddress string
 	// The fields below belong to the latest process. exited gets its result.
@@ -113,7 +119,13 @@ func (g *testGroup) addMachine() *machine {
 func (m *machine) start() {
 	t := m.group.t
 	m.host.PowerOn()
-	opened, err := store.Open(store.Options{Directory: dataDirectory, FS: m.files})
+	files := errorfs.Wrap(m.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if m.lacksCopySpace.Load() && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "checkpoints") {
+			return &fs.PathError{Op: "open", Path: operation.Path, Err: syscall.ENOSPC}
+		}
+		return nil
+	}))
+	opened, err := store.Open(store.Options{Directory: dataDirectory, FS: files})
 	requireNoError(t, err)
 	links, err := link.New(link.Options{ServerName: m.serverName, Secret: m.secret, Dial: m.host.Dial})
 	requireNoError(t, err)

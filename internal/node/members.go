@@ -96,6 +96,8 @@ func (n *Node) applyMemberChange(encoded []byte) error {
 
 // RemoveNode removes the stopped node at address. It needs the leader, and returns when the change is committed.
 func (n *Node) RemoveNode(ctx context.Context, address string) error {
+	// A node that has just exited stays reachable for silenceTimeout.
+	refusesAt := n.options.Clock.Now().Add(2 * silenceTimeout)
 	for isFirst := true; ; isFirst = false {
 		var refusal error
 		var isRemoved bool
@@ -107,6 +109,7 @@ func (n *Node) RemoveNode(ctx context.Context, address string) error {
 			case isRemoved && isFirst:
 				refusal = fmt.Errorf("%w: no node has the address %.80q", ErrNotRemovable, address)
 			case isRemoved:
+			case p != nil && n.isReachable(p) && n.now < refusesAt:
 			case address == n.options.Address || p != nil && n.isReachable(p):
 				refusal = fmt.Errorf("%w: node %s is running, and would join again; stop it first", ErrNotRemovable, address)
 			default:

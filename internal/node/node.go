@@ -98,6 +98,10 @@ type Node struct {
 	watchdog     watchdog
 	// problem is the argument of SetProblem.
 	problem atomic.Pointer[string]
+	// failedChecks is the argument of SetFailedChecks.
+	failedChecks atomic.Pointer[[]*pb.HealthCheck]
+	// copyProblem is set from a failure to store a copy of the leader's store, until the log next grows.
+	copyProblem string
 	// servedPurgeRequest is the last result of Store.FindServedPurgeRequest. Run owns it.
 	servedPurgeRequest []byte
 	// purgedEntry is NodeReport.purged_entry. Run owns it.
@@ -151,6 +155,7 @@ func New(options Options) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.guard.lastLeaderContactAt, n.waitReason = n.now, "it is waiting for the other nodes"
 	n.SetProblem("")
+	n.SetFailedChecks(nil)
 	n.leader.Store(n.newLeader("", 0, nil))
 	n.publishStatus()
 	return n, nil

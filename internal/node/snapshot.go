@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"net"
 
 	"go.etcd.io/raft/v3"
@@ -70,6 +71,12 @@ func (n *Node) receiveSnapshot(accepted net.Conn) {
 	staged, err := n.options.Store.StageImport(reader)
 	if err != nil {
 		n.options.Logger.Warn("cannot copy the store of the leader", "node", header.Address, "error", err)
+		if failure, isDiskError := errors.AsType[*fs.PathError](err); isDiskError {
+			n.post(func() error {
+				n.copyProblem = "it needs free space for a second copy of the store, and cannot write one: " + failure.Err.Error()
+				return nil
+			})
+		}
 		return
 	}
 	err = n.call(n.ctx, func() error {
@@ -108,7 +115,7 @@ func (n *Node) installSnapshot(batch *store.Batch) error {
 		return err
 	}
 	n.log.reset(batch, n.group.Applied)
-	n.log.state.HasOutrankedBranch = false
+	n.log.state.HasOutrankedBranch, n.copyProblem = false, ""
 	n.options.Logger.Info("copied the store of the leader", "index", n.group.Applied.Index)
 	return nil
 }

@@ -52,6 +52,9 @@ type Status struct {
 // GetStatus returns the node's status as of its last tick, without blocking.
 func (n *Node) GetStatus() Status { return *n.status.Load() }
 
+// SetFailedChecks sets the checks that the leader lists for this node. They have no effect on elections. checks must not change.
+func (n *Node) SetFailedChecks(checks []*pb.HealthCheck) { n.failedChecks.Store(&checks) }
+
 // AwaitLeader returns the present leader, once there is one. It fails when ctx or Run ends.
 func (n *Node) AwaitLeader(ctx context.Context) (*Leader, error) {
 	for {
@@ -193,11 +196,11 @@ func (n *Node) listNodes() (nodes []*pb.NodeStatus) {
 			if p.isRefused() {
 				listed.Problem = OutdatedProblem
 			} else if listed.IsReachable {
-				listed.Problem = n.describeProblem(p, member)
+				listed.Problem, listed.FailedChecks = n.describeProblem(p, member), p.report.FailedChecks
 			}
 		} else if member.Address == n.options.Address {
 			listed.IsReachable, listed.IsLeader, listed.Version = true, n.leadership != nil, n.options.Version
-			listed.Problem = n.getProblem()
+			listed.Problem, listed.FailedChecks = n.getProblem(), *n.failedChecks.Load()
 		}
 		if applied := n.group.Applied.Index; n.leadership != nil {
 			listed.LagEntryCount = applied - min(applied, n.getStoredIndex(member))

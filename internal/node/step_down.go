@@ -1,6 +1,10 @@
 package node
 
-import "go.etcd.io/raft/v3"
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3"
+)
 
 // SetProblem sets why this node should not lead, or nothing if problem is empty. It then leads only while no other
 // voter is free of problems. Under such a leader it is not ready.
@@ -11,7 +15,7 @@ func (n *Node) getProblem() string {
 	if n.raft == nil {
 		return "it does not vote, because " + n.waitReason
 	}
-	return *n.problem.Load()
+	return cmp.Or(*n.problem.Load(), n.copyProblem)
 }
 
 // findSuccessor returns the responsive voter with the longest log, preferring one without a problem, or nil.

@@ -50,7 +50,7 @@ func (s *server) getStatus() *pb.GetStatusResponse {
 		nodeStatus := s.getNodeStatus()
 		response.Nodes, response.NodeUrls, err = nodeStatus.Nodes, nodeStatus.DeviceURLs, s.checkNodeReady()
 	}
-	response.Checks = s.runHealthChecks(current)
+	response.Checks = addNodeFailures(s.runHealthChecks(current), response.Nodes, s.Config.Nodes.Address)
 	response.IsReady = err == nil
 	if err != nil {
 		response.UnreadyReason = apierror.Encode(err).Message + describeRestoreWait(current)

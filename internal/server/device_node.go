@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/devicenode"
 	"github.com/rollcall/rollcall/internal/node/link"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // member is this process's part among the server's nodes: a *node.Node for a voter, and a *devicenode.Observer otherwise.
@@ -16,6 +17,7 @@ type member interface {
 	GetStatus() node.Status
 	AwaitLeader(ctx context.Context) (*node.Leader, error)
 	SetProblem(problem string)
+	SetFailedChecks(checks []*pb.HealthCheck)
 	HandOver(ctx context.Context)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ const (
 	healthInterval = 5 * time.Second
 	// quotaWarningPercent is the share of a mirror quota from which both sides warn.
 	quotaWarningPercent = 75
+	// maxReportedDetailSize bounds the bytes of a failed check in a node's report.
+	maxReportedDetailSize = 300
 )
 
 // healthState is what the checks cannot read from a component.
@@ -39,19 +42,15 @@ type healthState struct {
 
 // runHealthChecks does no I/O but that of checkSigningKey. current is nil between runs.
 func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
-	checks := []*pb.HealthCheck{
-		newHealthCheck("directory", s.Directory.GetSaveError(), "saved"),
-		newHealthCheck("directory_conflict", s.Directory.GetOmission(), "it omits nothing of an earlier version"),
+	checks := append(s.checkDirectory(),
 		s.checkRetention(),
 		newHealthCheck("signing_key", s.checkSigningKey(), "the directory names it as current"),
 		newHealthCheck("single_instance", s.checkSingleInstance(current), "no other copy of this server has been seen"),
-	}
+	)
 	if s.nodes != nil {
 		checks = append(checks, checkNodes(s.getNodeStatus()))
 	}
-	for _, status := range s.health.authenticator.ListProviderStatuses() {
-		checks = append(checks, checkProvider(status))
-	}
+	checks = append(checks, s.checkProviders()...)
 	if current != nil {
 		checks = append(checks,
 			newHealthCheck("restore", current.mirror.CheckRecovery(), "the start waits for no mirror"),
@@ -62,6 +61,52 @@ func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	// Only recovery shows which quarantined records the mirrors lack.
 	if current != nil && current.quarantine.Load() != nil {
 		checks = append(checks, newHealthCheck("quarantine", current.checkQuarantine(), "it is empty"))
+	}
+	return checks
+}
+
+func (s *server) checkDirectory() []*pb.HealthCheck {
+	return []*pb.HealthCheck{
+		newHealthCheck("directory", s.Directory.GetSaveError(), "saved"),
+		newHealthCheck("directory_conflict", s.Directory.GetOmission(), "it omits nothing of an earlier version"),
+	}
+}
+
+func (s *server) checkProviders() (checks []*pb.HealthCheck) {
+	for _, status := range s.health.authenticator.ListProviderStatuses() {
+		checks = append(checks, checkProvider(status))
+	}
+	return checks
+}
+
+// listFailedLocalChecks returns the failed checks that can differ between nodes, in the form for a node's report.
+func (s *server) listFailedLocalChecks() (failed []*pb.HealthCheck) {
+	for _, check := range append(s.checkDirectory(), s.checkProviders()...) {
+		if check.Level == pb.HealthLevel_HEALTH_LEVEL_FAILED {
+			check.Detail = strings.ToValidUTF8(check.Detail[:min(len(check.Detail), maxReportedDetailSize)], "")
+			failed = append(failed, check)
+		}
+	}
+	return failed
+}
+
+// addNodeFailures makes each of checks fail that fails on a node other than ownAddress.
+func addNodeFailures(checks []*pb.HealthCheck, nodes []*pb.NodeStatus, ownAddress string) []*pb.HealthCheck {
+	for _, listed := range nodes {
+		if listed.Address == ownAddress {
+			continue
+		}
+		for _, failed := range listed.FailedChecks {
+			merged := newHealthCheck(failed.Name, fmt.Errorf("node %s: %s", listed.Address, failed.Detail), "")
+			switch index := slices.IndexFunc(checks, func(check *pb.HealthCheck) bool { return check.Name == failed.Name }); {
+			case index < 0:
+				checks = append(checks, merged)
+			case checks[index].Level == pb.HealthLevel_HEALTH_LEVEL_OK:
+				checks[index] = merged
+			default:
+				checks[index].Level, checks[index].Detail = merged.Level, checks[index].Detail+"; "+merged.Detail
+			}
+		}
 	}
 	return checks
 }

@@ -37,7 +37,7 @@ func (s *server) probeCore(ctx context.Context) {
 	}
 }
 
-// watchSigningKey keeps keyProblem current until ctx ends. A newer directory can arrive from another node at any time.
+// watchSigningKey keeps keyProblem and the node's failed checks current until ctx ends. A newer directory can arrive from another node at any time.
 func (s *server) watchSigningKey(ctx context.Context) {
 	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
 		var problem string
@@ -45,6 +45,9 @@ func (s *server) watchSigningKey(ctx context.Context) {
 			problem = "its key file is out of date: " + err.Error()
 		}
 		s.nodes.keyProblem.Store(&problem)
+		if local := s.nodes.getMember(); local != nil {
+			local.SetFailedChecks(s.listFailedLocalChecks())
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ func (s *server) openMarker() *marker.Marker {
 	path := marker.GetPath(cmp.Or(runtimeDirectory, sharedMemoryDirectory), dataDirectory, s.Secrets.StorageSecret, s.Boot.ID)
 	opened, err := marker.Open(path, marker.GetPointerPath(sharedMemoryDirectory, dataDirectory, s.Secrets.StorageSecret))
 	if opened.IsOutdated() {
-		s.Logger.Info("the previous run had another RUNTIME_DIRECTORY, host name or user, so the marker does not show that the disk is current")
+		s.Logger.Info("the previous run had another RUNTIME_DIRECTORY or host name, so the marker does not show that the disk is current")
 	}
 	if err != nil {
 		s.Logger.Warn("there is no marker, so the next start waits for a quorum of mirrors; set RUNTIME_DIRECTORY to a writable directory in memory", "error", err)

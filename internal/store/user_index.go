@@ -91,6 +91,27 @@ func ContinueMigration(s *Store) (isFinished bool, _ error) {
 	return false, s.applyAndSync(m.batch)
 }
 
+// maxStaySearchCount bounds the events that HasStay reads. The index of an ID in lower case also has those of its other cases.
+const maxStaySearchCount = 256
+
+// HasStay reports whether a call event of userID is among the first ones that the index has for that ID.
+func (s *Store) HasStay(userID string) (bool, error) {
+	keys, err := UserIndex{store: s, users: []UserHash{HashUserID(userID)}}.listKeys(nil, nil, maxStaySearchCount)
+	for _, key := range keys {
+		value, err := s.getRow(append([]byte{prefixEvent}, key...))
+		if value != nil {
+			var decoded *event.Event
+			if decoded, err = decodeEvent(value); err == nil && decoded.Stream.Class == event.ClassCall && decoded.Body.Sender == userID {
+				return true, nil
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return false, err
+}
+
 // listKeys returns, in order, up to countLimit events' keys without their prefix. They begin with scope, and do not precede start.
 func (x UserIndex) listKeys(scope, start []byte, countLimit int) (keys [][]byte, _ error) {
 	for _, user := range x.users {

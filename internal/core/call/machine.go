@@ -58,6 +58,8 @@ type Host interface {
 	GetElapsedTime(clock.Time) elapsed.Time
 	// GetGapEnd is that of the elapsed clock.
 	GetGapEnd() elapsed.Time
+	// MayFollowOutage is that of the elapsed clock.
+	MayFollowOutage(time.Duration) bool
 	// GetWallTime returns the calendar time, which orders nothing by itself.
 	GetWallTime() time.Time
 	// GetLogStatus reports whether the server knows yet if its disk has lost events, and if so, whether the disk

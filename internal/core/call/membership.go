@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/lease"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -156,8 +157,14 @@ func (m *Machine) endMembership(ended *membership, reason pb.LeaveReason) {
 	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || ended.isRemovalProvisional {
 		m.recordExpiry(ended)
 	}
-	content := ended.entry.Content
-	m.addEffect(&Commit{Room: ended.room, Body: newLeaveEvent(ended.entry.UserID, content.DeviceId, content.PublicKey, reason)})
+	m.addEffect(&Commit{Room: ended.room, Body: m.newServerLeave(ended, reason)})
+}
+
+// newServerLeave returns a leave that the device of ended has not requested.
+func (m *Machine) newServerLeave(ended *membership, reason pb.LeaveReason) *pb.Event {
+	leave := newLeaveEvent(ended.entry.UserID, ended.entry.Content.DeviceId, ended.entry.Content.PublicKey, reason)
+	leave.GetCallLeave().FollowsOutage = ended.isUnresumed && ended.keepAliveAt == 0 && m.host.MayFollowOutage(limits.LeaseDelay)
+	return leave
 }
 
 func (m *Machine) expireMembership(expired *membership) {

@@ -115,11 +115,12 @@ func (*transcript) HasUserRemovalAfter(string, []uint64, []uint64, [][]byte) boo
 func (*transcript) GetElapsedTime(at clock.Time) elapsed.Time {
 	return elapsed.Epoch + elapsed.Time(at)
 }
-func (s *transcript) GetWallTime() time.Time     { return time.UnixMicro(int64(s.now)) }
-func (*transcript) GetGapEnd() elapsed.Time      { return 0 }
-func (s *transcript) GetGraph() Graph            { return s }
-func (*transcript) Has(event.ID) bool            { return false }
-func (*transcript) HasTakenEffect(event.ID) bool { return false }
+func (s *transcript) GetWallTime() time.Time           { return time.UnixMicro(int64(s.now)) }
+func (*transcript) MayFollowOutage(time.Duration) bool { return false }
+func (*transcript) GetGapEnd() elapsed.Time            { return 0 }
+func (s *transcript) GetGraph() Graph                  { return s }
+func (*transcript) Has(event.ID) bool                  { return false }
+func (*transcript) HasTakenEffect(event.ID) bool       { return false }
 func (*transcript) CheckOperation(roomsync.Operation, roomsync.Request) roomsync.Verdict {
 	return roomsync.Proceed
 }

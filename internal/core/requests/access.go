@@ -38,14 +38,14 @@ func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (
 }
 
 // resolveAccessTarget resolves the user ID in request. For a suspension or a revocation it searches the users who
-// are in a room, and for a reinstatement those who are denied access.
+// are in a room or have a stay, and for a reinstatement those who are denied access.
 func (s *Service) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.ModerationResult, error) {
 	if request.DeviceId != "" {
 		if err := event.ValidateDeviceID(request.DeviceId); err != nil {
 			return nil, apierror.WrapInvalidArgument(err)
 		}
 	}
-	isKnown, likelyIDs := s.isInAnyRoom, s.rooms.Calls.ListUsers()
+	isKnown, likelyIDs := s.isKnownUser, s.rooms.Calls.ListUsers()
 	if !request.IsDenied {
 		isKnown = func(userID string) bool { return s.rooms.Accounts.IsDenied(userID, request.DeviceId) }
 		likelyIDs = s.rooms.Accounts.ListRuleUsers
@@ -75,10 +75,15 @@ func (s *Service) checkAccessTarget(userID string, request *pb.SetAccessRequest)
 	return err
 }
 
-func (s *Service) isInAnyRoom(userID string) bool {
+func (s *Service) isKnownUser(userID string) bool {
 	roomCount, err := s.rooms.GetStore().CountJoinedRooms(userID)
 	s.rooms.CheckStore(err)
-	return roomCount > 0 || len(s.rooms.Calls.ListDevices(userID)) > 0
+	if roomCount > 0 || len(s.rooms.Calls.ListDevices(userID)) > 0 {
+		return true
+	}
+	hasStay, err := s.rooms.GetStore().HasStay(userID)
+	s.rooms.CheckStore(err)
+	return hasStay
 }
 
 func (s *Service) countPermittedMemberships(userID string) (membershipCount int) {

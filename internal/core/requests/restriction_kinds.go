@@ -168,7 +168,7 @@ func (s *Service) describeDenial(typedID, deviceID string) restriction {
 			return nil, err
 		}
 		isDenied := func(userID string) bool { return s.rooms.Accounts.IsDenied(userID, deviceID) }
-		result, _ := resolveTarget(typedID, func(userID string) bool { return isDenied(userID) || s.isInAnyRoom(userID) }, slices.Values([]string(nil)))
+		result, _ := resolveTarget(typedID, func(userID string) bool { return isDenied(userID) || s.isKnownUser(userID) }, slices.Values([]string(nil)))
 		return findUserEffect(result, isDenied), nil
 	}}
 }

@@ -111,6 +111,11 @@ func (h CallHost) GetElapsedTime(at clock.Time) elapsed.Time {
 }
 
 func (h CallHost) GetGapEnd() elapsed.Time { return h.ElapsedClock.GetGapEnd() }
+
+// MayFollowOutage implements call.Host.
+func (h CallHost) MayFollowOutage(duration time.Duration) bool {
+	return h.ElapsedClock.MayFollowOutage(duration)
+}
 func (h CallHost) GetWallTime() time.Time  { return h.Clock.WallTime() }
 
 func (h CallHost) GetLogStatus() (isKnown, isIntact bool) {

@@ -384,17 +384,21 @@ func (m *Mirror) emptyFullCopy() {
 	}
 }
 
-// isCovered reports whether the copy other has each readable record of the copy counts, or a snapshot that supersedes
-// it. The store must have all those records too.
+// isCovered reports whether the copy other has each readable record of the copy counts, a snapshot that supersedes
+// it, or the segments from which it was copied. The store must have all those records too.
 func (l *ownLog) isCovered(counts, other recordCounts) bool {
 	hasSnapshots, isStored := true, map[event.Incarnation]bool{l.current.Incarnation: true}
+	hasInputs := map[event.Incarnation]bool{}
 	for _, segment := range l.earlier {
 		isStored[segment.header.incarnation] = true
+		// A mirror gets the segments in order, and the predecessor is a snapshot's last input. The loop below compares the others.
+		inputCount := l.superseded[segment.header.predecessor]
+		hasInputs[segment.header.incarnation] = segment.hasEnd && inputCount > 0 && other[segment.header.predecessor] >= inputCount
 		hasSnapshots = hasSnapshots && (!segment.hasEnd || other[segment.header.incarnation] >= segment.stored.RecordCount)
 	}
 	for incarnation, recordCount := range counts {
 		isSuperseded := l.isSuperseded(incarnation, recordCount)
-		if isReadable := isStored[incarnation] || isSuperseded; isReadable && other[incarnation] < recordCount && (!isSuperseded || !hasSnapshots) {
+		if isReadable := isStored[incarnation] || isSuperseded; isReadable && other[incarnation] < recordCount && !hasInputs[incarnation] && (!isSuperseded || !hasSnapshots) {
 			return false
 		}
 	}

@@ -94,6 +94,48 @@ func TestCompactionWaitsInsteadOfFillingTheOnlyLinkedMirror(t *testing.T) {
 	})
 }
 
+func TestCompactionWaitsForTheQuotaOfAMirrorThatIsDown(t *testing.T) {
+	for _, restartsOwner := range []bool{false, true} {
+		runFederation(t, 2, func(f *testFederation) {
+			f.keepMarker("a")
+			f.restart("a")
+			f.restartWithQuota("b", 1_500_000)
+			f.commitMirrored("a", makePayloads("kept", 900, 1000)...)
+			f.crash("b")
+			if restartsOwner {
+				f.restart("a")
+			}
+			stop := f.startCompaction()
+			defer func() { _ = stop() }()
+			f.requirePostponedCompaction("on b, a mirror that is not linked")
+			f.start("b")
+			f.requirePostponedCompaction("on b, the only linked mirror")
+			f.commitMirrored("a", "ban")
+		})
+	}
+}
+
+// b has more of the current segment, and c more of the snapshot.
+func TestFullMirrorsWithDifferentPartsOfASnapshotAreRefilled(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		f.restartWithQuota("b", 1_500_000)
+		f.restartWithQuota("c", 1_500_000)
+		kept, later := makePayloads("kept", 900, 1000), makePayloads("kept later", 200, 1000)
+		f.commitMirrored("a", kept...)
+		stop := f.startCompaction()
+		time.Sleep(3 * roundTrip)
+		f.crash("c")
+		f.commitMirrored("a", later...)
+		time.Sleep(10 * time.Second)
+		requireNoError(t, stop())
+		f.start("c")
+		time.Sleep(10 * time.Second)
+		f.commitMirrored("a", "ban")
+		f.expectLogSize(1_200_000, "a", "b", "c")
+		f.expectRestore(slices.Concat(kept, later, []string{"ban"})...)
+	})
+}
+
 func TestCompactionWaitsForDiskSpace(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
 		setFreeSize := func(size uint64) { f.servers["a"].disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: size}) }

@@ -139,6 +139,8 @@ type Mirror struct {
 	held heldLogs
 	// acknowledged is what each peer last said that it has of the log. It outlives the link.
 	acknowledged map[string]recordCounts
+	// quotas is from each mirror's latest acknowledgement. It outlives the link.
+	quotas map[string]uint64
 	// lostSegments has, by peer, the authentic segments of which it listed records that the store lacked. It outlives the link.
 	lostSegments map[string][]listedSegment
 	purges       purgeRecords
@@ -213,7 +215,7 @@ func New(options Options) (*Mirror, error) {
 	}
 	m := &Mirror{
 		options: options, startedAt: options.Clock.Now(), isDiskVerified: options.IsDiskVerified, stored: &pb.MirrorState{},
-		copyVersions: map[string]uint64{}, mirroredCounts: map[string]uint64{}, silentSince: map[string]clock.Time{},
+		quotas: map[string]uint64{}, copyVersions: map[string]uint64{}, mirroredCounts: map[string]uint64{}, silentSince: map[string]clock.Time{},
 		recovered: make(chan struct{}), stopped: make(chan struct{}),
 		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
 		purgeSignal: newSignal(), stateSignal: newSignal(),

@@ -256,6 +256,7 @@ func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAck
 		m.startSilence(s, m.options.Clock.Now())
 	}
 	state.heldSize, state.quota = acknowledgement.GetHeldSize(), acknowledgement.GetQuota()
+	m.quotas[s.name] = state.quota
 	if state.isCurrent {
 		if recordCount := min(m.acknowledged[s.name][m.log.current.Incarnation], m.log.durableCount); recordCount > 0 {
 			m.mirroredCounts[s.name] = max(m.mirroredCounts[s.name], m.log.baseIndex+recordCount)

@@ -1,8 +1,10 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -17,6 +19,8 @@ const (
 	// maxRewriteSize is how much of a new snapshot the store rewrites at once, and so holds twice.
 	maxRewriteSize    = 32 << 20
 	spacePollInterval = time.Second
+	// minQuota is the least value of limits.mirror_quota_mib.
+	minQuota = 1 << 20
 	// spaceTimeout ends the wait for space, so that the caller can delete more and try a smaller snapshot.
 	spaceTimeout = 10 * time.Minute
 )
@@ -60,23 +64,35 @@ func (m *Mirror) checkSpace(snapshotSize uint64) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var linked []*session
-	for _, name := range m.chosen {
-		if s := m.sessions[name]; s != nil {
-			linked = append(linked, s)
+	linked := slices.DeleteFunc(slices.Clone(m.chosen), func(name string) bool { return m.sessions[name] == nil })
+	switch len(linked) {
+	case 0:
+		// Any of them may return first, and be the only one.
+		for _, name := range m.chosen {
+			if err := m.checkQuota(name, m.log.getSize()+snapshotSize, "a mirror that is not linked"); err != nil {
+				return err
+			}
+		}
+	case 1:
+		// A mirror that refuses records already has no acknowledgement to lose.
+		if state := m.sessions[linked[0]].push; state.stopReason == "" {
+			return m.checkQuota(linked[0], max(state.heldSize, m.log.getSize())+snapshotSize, "the only linked mirror")
 		}
 	}
-	// Several mirrors that run out of quota are emptied and refilled in turn, and one that refuses records already has
-	// no acknowledgement to lose. The quota is zero until the first acknowledgement.
-	if len(linked) != 1 || linked[0].push.stopReason != "" || linked[0].push.quota == 0 {
+	return nil // Several mirrors that run out of quota are emptied and refilled in turn.
+}
+
+// checkQuota returns an error unless the mirror name is known to accept neededSize bytes. The caller must hold m.mutex.
+func (m *Mirror) checkQuota(name string, neededSize uint64, description string) error {
+	quota := m.quotas[name]
+	if neededSize <= cmp.Or(quota, minQuota) {
 		return nil
 	}
-	state := linked[0].push
-	if neededSize := state.heldSize + snapshotSize; neededSize > state.quota {
-		return fmt.Errorf("erasures and retention wait for a compaction of the log, which needs %d MiB on %s, the only linked mirror; "+
-			"ask its operator to raise mirror_quota_mib from %d", roundUpToMiB(neededSize), linked[0].name, state.quota>>20)
+	remedy := fmt.Sprintf("ask its operator to raise mirror_quota_mib from %d", quota>>20)
+	if quota == 0 {
+		remedy = "it has not stated its quota since this start"
 	}
-	return nil
+	return fmt.Errorf("erasures and retention wait for a compaction of the log, which needs %d MiB on %s, %s; %s", roundUpToMiB(neededSize), name, description, remedy)
 }
 
 // checkDiskSpace returns an error unless store.MinFreeSize remains after size more bytes.

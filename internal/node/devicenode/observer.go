@@ -48,6 +48,7 @@ type Observer struct {
 	leaderTerm   uint64
 	cancelLeader context.CancelFunc
 	problem      string
+	failedChecks []*pb.HealthCheck
 	isStopping   bool
 }
 
@@ -108,6 +109,13 @@ func (o *Observer) SetProblem(problem string) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.problem = problem
+}
+
+// SetFailedChecks is that of node.Node.
+func (o *Observer) SetFailedChecks(checks []*pb.HealthCheck) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.failedChecks = checks
 }
 
 // HandOver returns when the voters have been told that this node stops on purpose.
@@ -174,7 +182,7 @@ func (o *Observer) observeVoter(ctx context.Context, address string) {
 func (o *Observer) createReport() *pb.DeviceNodeReport {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return &pb.DeviceNodeReport{Address: o.options.Address, Version: o.options.Version, DeviceUrl: o.options.DeviceURL, Problem: o.problem, IsStopping: o.isStopping}
+	return &pb.DeviceNodeReport{Address: o.options.Address, Version: o.options.Version, DeviceUrl: o.options.DeviceURL, Problem: o.problem, FailedChecks: o.failedChecks, IsStopping: o.isStopping}
 }
 
 func (o *Observer) recordReport(voter *observedVoter, report *pb.VoterReport, dialError error) {

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -49,8 +50,12 @@ func GetPointerPath(sharedDirectory, dataDirectory string, secret []byte) string
 
 // Open reads or creates the file at path. With an error it returns an empty Marker without a file.
 func Open(path, pointerPath string) (*Marker, error) {
-	lastPath, err := os.ReadFile(pointerPath)
-	marker := &Marker{path: path, pointerPath: pointerPath, isOutdated: !errors.Is(err, os.ErrNotExist) && string(lastPath) != path}
+	marker := &Marker{path: path, pointerPath: pointerPath}
+	// A pointer that this process cannot update would outdate the marker at every start, so it is ignored.
+	if pointer, err := openPrivateFile(pointerPath); err == nil {
+		lastPath, err := io.ReadAll(pointer)
+		marker.isOutdated = errors.Join(err, pointer.Close()) != nil || len(lastPath) > 0 && string(lastPath) != path
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, os.ErrExist) {
 		file, err = openPrivateFile(path)
@@ -136,12 +141,10 @@ func (m *Marker) writePointer() error {
 	}
 	file, err := openPrivateFile(pointerPath)
 	if errors.Is(err, os.ErrNotExist) {
-		if file, err = os.OpenFile(pointerPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-			return nil //nolint:nilerr // The system has no writable shared directory, so Open finds no pointer either.
-		}
+		file, err = os.OpenFile(pointerPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	}
 	if err != nil {
-		return err
+		return nil //nolint:nilerr // Open ignores such a pointer too.
 	}
 	_, err = file.WriteString(m.path)
 	return errors.Join(err, file.Truncate(int64(len(m.path))), file.Close())

@@ -76,3 +76,19 @@ func TestOnlyTheMarkerThatWasSetLastIsCurrent(t *testing.T) {
 		marker.Close()
 	}
 }
+
+func TestUnusablePointerOutdatesNoMarker(t *testing.T) {
+	directory := t.TempDir()
+	path, shared, link := filepath.Join(directory, "marker"), filepath.Join(directory, "shared"), filepath.Join(directory, "link")
+	if err := errors.Join(os.WriteFile(shared, []byte("other"), 0o600), os.Chmod(shared, 0o666), os.Symlink(shared, link)); err != nil {
+		t.Fatal(err)
+	}
+	for _, pointerPath := range []string{shared, link, filepath.Join(directory, "absent", "pointer")} {
+		marker, err := Open(path, pointerPath)
+		isOutdated := marker.IsOutdated()
+		if err := errors.Join(err, marker.SetPosition(Position{Index: 7})); err != nil || isOutdated {
+			t.Errorf("with the pointer %s, IsOutdated is %t and the error is %v", pointerPath, isOutdated, err)
+		}
+		marker.Close()
+	}
+}

@@ -16,3 +16,7 @@
 - [A script's commands kept a concurrent ban from executing](parallel-commands-starve-a-ban.md)
 - [A probe failed for a healthy peer with one node down](probe-dials-one-node.md)
 - [`status` passed on a server that lacked its current key](status-passes-without-the-current-key.md)
+- [`status` and `doctor` hid a follower's failed check](status-hides-a-followers-failed-check.md)
+- [`--as` and `token` selected another account for an unescaped name](as-flag-selects-another-account.md)
+- [Attendance counted a home server's outage as presence](attendance-counts-a-server-outage.md)
+- [A past attendee could not be suspended beside a member in another case](past-attendee-cannot-be-suspended.md)

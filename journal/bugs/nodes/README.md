@@ -54,3 +54,5 @@
 - [Two nodes on different branches of the log gave a false reason for their wait](two-branches-without-a-majority.md)
 - [After the removal of one of three nodes, neither other node could start](two-nodes-cannot-restart.md)
 - [One paused follower cost the leader gigabytes and its leadership](paused-follower-floods-the-leader.md)
+- [A voter without space for a copy of the store looked healthy](node-without-space-for-a-copy-looks-healthy.md)
+- [`node remove` said that a stopped node was running](stopped-node-counts-as-running.md)

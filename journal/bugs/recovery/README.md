@@ -39,3 +39,5 @@
 - [A ban was confirmed, and then lost with its only disk](confirmed-ban-is-lost.md)
 - [A power loss after a move left a database that did not open](power-loss-after-a-move.md)
 - [An outdated marker proved an old disk](outdated-marker-proves-an-old-disk.md)
+- [A restart of the only mirror ended the wait for its quota](mirror-restart-ends-the-quota-wait.md)
+- [Two full mirrors waited for each other](full-mirrors-wait-for-each-other.md)

@@ -9,6 +9,7 @@
 **Fix.** A file in `/dev/shm`, whose name depends on neither, names the marker that was set last. Any other marker can still show that a disk is old, but not that it is current.
 Nothing on the disk can do that, since the rollback restores it. Deleting the other markers was rejected: a run does not know their directories, and they are evidence of a loss.
 
-**Cost.** The first start after such a run waits for a quorum of mirrors. Runs of release 0.4, and runs that share no `/dev/shm`, are not noticed.
+**Cost.** The first start after such a run waits for a quorum of mirrors. Runs of release 0.4, and runs that cannot share that file, are not noticed:
+a review showed that distrusting the marker whenever the file is unusable would let a container or another user make every restart wait.
 
 **Tests.** `TestOutdatedMarkerProvesNoDisk` and `TestOnlyTheMarkerThatWasSetLastIsCurrent`.

@@ -2752,8 +2752,10 @@ type NodeStatus struct {
 	Problem string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The node neither votes nor stores.
 	ServesOnlyDevices bool `protobuf:"varint,8,opt,name=serves_only_devices,json=servesOnlyDevices,proto3" json:"serves_only_devices,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The failed checks of the node's own files and identity providers. GetStatusResponse.checks includes them.
+	FailedChecks  []*HealthCheck `protobuf:"bytes,170,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2840,6 +2842,13 @@ func (x *NodeStatus) GetServesOnlyDevices() bool {
 		return x.ServesOnlyDevices
 	}
 	return false
+}
+
+func (x *NodeStatus) GetFailedChecks() []*HealthCheck {
+	if x != nil {
+		return x.FailedChecks
+	}
+	return nil
 }
 
 type ListNodesRequest struct {
@@ -4005,7 +4014,7 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x18ResolveQuarantineRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.rollcall.v1.QuarantineActionR\x06action\">\n" +
 	"\x19ResolveQuarantineResponse\x12!\n" +
-	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\"\x8d\x02\n" +
+	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\"\xcd\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
@@ -4015,7 +4024,8 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x0flag_entry_count\x18\x05 \x01(\x04R\rlagEntryCount\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12\x18\n" +
 	"\aproblem\x18\a \x01(\tR\aproblem\x12.\n" +
-	"\x13serves_only_devices\x18\b \x01(\bR\x11servesOnlyDevices\"\x12\n" +
+	"\x13serves_only_devices\x18\b \x01(\bR\x11servesOnlyDevices\x12>\n" +
+	"\rfailed_checks\x18\xaa\x01 \x03(\v2\x18.rollcall.v1.HealthCheckR\ffailedChecks\"\x12\n" +
 	"\x10ListNodesRequest\"_\n" +
 	"\x11ListNodesResponse\x12\x1b\n" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12-\n" +
@@ -4259,71 +4269,72 @@ var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	66, // 19: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
 	38, // 20: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
 	2,  // 21: rollcall.v1.ResolveQuarantineRequest.action:type_name -> rollcall.v1.QuarantineAction
-	47, // 22: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	66, // 23: rollcall.v1.RemoveLocalMemberResponse.receipt:type_name -> rollcall.v1.Receipt
-	66, // 24: rollcall.v1.EndLocalCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	58, // 25: rollcall.v1.DiagnoseCallResponse.members:type_name -> rollcall.v1.MemberInspection
-	62, // 26: rollcall.v1.DiagnoseCallResponse.servers:type_name -> rollcall.v1.ServerInspection
-	63, // 27: rollcall.v1.DiagnoseCallResponse.findings:type_name -> rollcall.v1.CallFinding
-	70, // 28: rollcall.v1.MemberInspection.stage_role:type_name -> rollcall.v1.StageRole
-	59, // 29: rollcall.v1.MemberInspection.device:type_name -> rollcall.v1.DeviceInspection
-	60, // 30: rollcall.v1.DeviceInspection.key_requests:type_name -> rollcall.v1.KeyRequestInspection
-	59, // 31: rollcall.v1.NodeInspection.devices:type_name -> rollcall.v1.DeviceInspection
-	7,  // 32: rollcall.v1.ServerInspection.link:type_name -> rollcall.v1.PeerStatus
-	3,  // 33: rollcall.v1.CallFinding.cause:type_name -> rollcall.v1.FindingCause
-	4,  // 34: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	9,  // 35: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	12, // 36: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	15, // 37: rollcall.v1.AdminService.GetMembershipStates:input_type -> rollcall.v1.GetMembershipStatesRequest
-	71, // 38: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	72, // 39: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
-	56, // 40: rollcall.v1.AdminService.DiagnoseCall:input_type -> rollcall.v1.DiagnoseCallRequest
-	52, // 41: rollcall.v1.AdminService.RemoveLocalMember:input_type -> rollcall.v1.RemoveLocalMemberRequest
-	54, // 42: rollcall.v1.AdminService.EndLocalCall:input_type -> rollcall.v1.EndLocalCallRequest
-	18, // 43: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	20, // 44: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
-	23, // 45: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
-	26, // 46: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
-	28, // 47: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
-	30, // 48: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
-	32, // 49: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	34, // 50: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	36, // 51: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	39, // 52: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	41, // 53: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
-	43, // 54: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
-	45, // 55: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
-	48, // 56: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	50, // 57: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	5,  // 58: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	10, // 59: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	13, // 60: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	16, // 61: rollcall.v1.AdminService.GetMembershipStates:output_type -> rollcall.v1.GetMembershipStatesResponse
-	73, // 62: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	74, // 63: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
-	57, // 64: rollcall.v1.AdminService.DiagnoseCall:output_type -> rollcall.v1.DiagnoseCallResponse
-	53, // 65: rollcall.v1.AdminService.RemoveLocalMember:output_type -> rollcall.v1.RemoveLocalMemberResponse
-	55, // 66: rollcall.v1.AdminService.EndLocalCall:output_type -> rollcall.v1.EndLocalCallResponse
-	19, // 67: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	21, // 68: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	24, // 69: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
-	27, // 70: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
-	29, // 71: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
-	31, // 72: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
-	33, // 73: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	35, // 74: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	37, // 75: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	40, // 76: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	42, // 77: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
-	44, // 78: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
-	46, // 79: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
-	49, // 80: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	51, // 81: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	58, // [58:82] is the sub-list for method output_type
-	34, // [34:58] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	6,  // 22: rollcall.v1.NodeStatus.failed_checks:type_name -> rollcall.v1.HealthCheck
+	47, // 23: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	66, // 24: rollcall.v1.RemoveLocalMemberResponse.receipt:type_name -> rollcall.v1.Receipt
+	66, // 25: rollcall.v1.EndLocalCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	58, // 26: rollcall.v1.DiagnoseCallResponse.members:type_name -> rollcall.v1.MemberInspection
+	62, // 27: rollcall.v1.DiagnoseCallResponse.servers:type_name -> rollcall.v1.ServerInspection
+	63, // 28: rollcall.v1.DiagnoseCallResponse.findings:type_name -> rollcall.v1.CallFinding
+	70, // 29: rollcall.v1.MemberInspection.stage_role:type_name -> rollcall.v1.StageRole
+	59, // 30: rollcall.v1.MemberInspection.device:type_name -> rollcall.v1.DeviceInspection
+	60, // 31: rollcall.v1.DeviceInspection.key_requests:type_name -> rollcall.v1.KeyRequestInspection
+	59, // 32: rollcall.v1.NodeInspection.devices:type_name -> rollcall.v1.DeviceInspection
+	7,  // 33: rollcall.v1.ServerInspection.link:type_name -> rollcall.v1.PeerStatus
+	3,  // 34: rollcall.v1.CallFinding.cause:type_name -> rollcall.v1.FindingCause
+	4,  // 35: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	9,  // 36: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	12, // 37: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	15, // 38: rollcall.v1.AdminService.GetMembershipStates:input_type -> rollcall.v1.GetMembershipStatesRequest
+	71, // 39: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	72, // 40: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
+	56, // 41: rollcall.v1.AdminService.DiagnoseCall:input_type -> rollcall.v1.DiagnoseCallRequest
+	52, // 42: rollcall.v1.AdminService.RemoveLocalMember:input_type -> rollcall.v1.RemoveLocalMemberRequest
+	54, // 43: rollcall.v1.AdminService.EndLocalCall:input_type -> rollcall.v1.EndLocalCallRequest
+	18, // 44: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	20, // 45: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	23, // 46: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
+	26, // 47: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
+	28, // 48: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
+	30, // 49: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
+	32, // 50: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	34, // 51: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	36, // 52: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	39, // 53: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	41, // 54: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
+	43, // 55: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
+	45, // 56: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
+	48, // 57: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	50, // 58: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	5,  // 59: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	10, // 60: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	13, // 61: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	16, // 62: rollcall.v1.AdminService.GetMembershipStates:output_type -> rollcall.v1.GetMembershipStatesResponse
+	73, // 63: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	74, // 64: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
+	57, // 65: rollcall.v1.AdminService.DiagnoseCall:output_type -> rollcall.v1.DiagnoseCallResponse
+	53, // 66: rollcall.v1.AdminService.RemoveLocalMember:output_type -> rollcall.v1.RemoveLocalMemberResponse
+	55, // 67: rollcall.v1.AdminService.EndLocalCall:output_type -> rollcall.v1.EndLocalCallResponse
+	19, // 68: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	21, // 69: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	24, // 70: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
+	27, // 71: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
+	29, // 72: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
+	31, // 73: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
+	33, // 74: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	35, // 75: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	37, // 76: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	40, // 77: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	42, // 78: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
+	44, // 79: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
+	46, // 80: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
+	49, // 81: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	51, // 82: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	59, // [59:83] is the sub-list for method output_type
+	35, // [35:59] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
