@@ -14,6 +14,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/platform/redact"
@@ -42,7 +43,7 @@ type healthState struct {
 
 // runHealthChecks does no I/O but that of checkSigningKey. current is nil between runs.
 func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
-	checks := append(s.checkDirectory(),
+	checks := append(checkDirectory(s.Directory),
 		s.checkRetention(),
 		newHealthCheck("signing_key", s.checkSigningKey(), "the directory names it as current"),
 		newHealthCheck("single_instance", s.checkSingleInstance(current), "no other copy of this server has been seen"),
@@ -50,7 +51,7 @@ func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	if s.nodes != nil {
 		checks = append(checks, checkNodes(s.getNodeStatus()))
 	}
-	checks = append(checks, s.checkProviders()...)
+	checks = append(checks, s.health.checkProviders()...)
 	if current != nil {
 		checks = append(checks,
 			newHealthCheck("restore", current.mirror.CheckRecovery(), "the start waits for no mirror"),
@@ -65,23 +66,23 @@ func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	return checks
 }
 
-func (s *server) checkDirectory() []*pb.HealthCheck {
+func checkDirectory(holder *directory.Holder) []*pb.HealthCheck {
 	return []*pb.HealthCheck{
-		newHealthCheck("directory", s.Directory.GetSaveError(), "saved"),
-		newHealthCheck("directory_conflict", s.Directory.GetOmission(), "it omits nothing of an earlier version"),
+		newHealthCheck("directory", holder.GetSaveError(), "saved"),
+		newHealthCheck("directory_conflict", holder.GetOmission(), "it omits nothing of an earlier version"),
 	}
 }
 
-func (s *server) checkProviders() (checks []*pb.HealthCheck) {
-	for _, status := range s.health.authenticator.ListProviderStatuses() {
+func (h *healthState) checkProviders() (checks []*pb.HealthCheck) {
+	for _, status := range h.authenticator.ListProviderStatuses() {
 		checks = append(checks, checkProvider(status))
 	}
 	return checks
 }
 
 // listFailedLocalChecks returns the failed checks that can differ between nodes, in the form for a node's report.
-func (s *server) listFailedLocalChecks() (failed []*pb.HealthCheck) {
-	for _, check := range append(s.checkDirectory(), s.checkProviders()...) {
+func (h *healthState) listFailedLocalChecks(holder *directory.Holder) (failed []*pb.HealthCheck) {
+	for _, check := range append(checkDirectory(holder), h.checkProviders()...) {
 		if check.Level == pb.HealthLevel_HEALTH_LEVEL_FAILED {
 			check.Detail = strings.ToValidUTF8(check.Detail[:min(len(check.Detail), maxReportedDetailSize)], "")
 			failed = append(failed, check)

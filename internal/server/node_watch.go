@@ -46,7 +46,7 @@ func (s *server) watchSigningKey(ctx context.Context) {
 		}
 		s.nodes.keyProblem.Store(&problem)
 		if local := s.nodes.getMember(); local != nil {
-			local.SetFailedChecks(s.listFailedLocalChecks())
+			local.SetFailedChecks(s.health.listFailedLocalChecks(s.Directory))
 		}
 	}
 }

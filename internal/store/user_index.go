@@ -95,7 +95,7 @@ func ContinueMigration(s *Store) (isFinished bool, _ error) {
 const maxStaySearchCount = 256
 
 // HasStay reports whether a call event of userID is among the first ones that the index has for that ID.
-func (s *Store) HasStay(userID string) (bool, error) {
+func HasStay(s *Store, userID string) (bool, error) {
 	keys, err := UserIndex{store: s, users: []UserHash{HashUserID(userID)}}.listKeys(nil, nil, maxStaySearchCount)
 	for _, key := range keys {
 		value, err := s.getRow(append([]byte{prefixEvent}, key...))

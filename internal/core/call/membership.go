@@ -157,11 +157,11 @@ func (m *Machine) endMembership(ended *membership, reason pb.LeaveReason) {
 	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || ended.isRemovalProvisional {
 		m.recordExpiry(ended)
 	}
-	m.addEffect(&Commit{Room: ended.room, Body: m.newServerLeave(ended, reason)})
+	m.addEffect(&Commit{Room: ended.room, Body: newServerLeave(m, ended, reason)})
 }
 
 // newServerLeave returns a leave that the device of ended has not requested.
-func (m *Machine) newServerLeave(ended *membership, reason pb.LeaveReason) *pb.Event {
+func newServerLeave(m *Machine, ended *membership, reason pb.LeaveReason) *pb.Event {
 	leave := newLeaveEvent(ended.entry.UserID, ended.entry.Content.DeviceId, ended.entry.Content.PublicKey, reason)
 	leave.GetCallLeave().FollowsOutage = ended.isUnresumed && ended.keepAliveAt == 0 && m.host.MayFollowOutage(limits.LeaseDelay)
 	return leave

@@ -129,7 +129,7 @@ func (m *Machine) HangUpDevice(r *Room, userID, deviceID string, writeEpoch *pb.
 	m.addEffect(StoreRemoval{target.ComputeKey(r.ID), &pb.LastRemoval{Reason: reason, RemovalElapsedUs: int64(m.getElapsedTime()), WriteEpoch: writeEpoch}})
 	series := m.host.FindExpiry(deviceKey[:])
 	if live := m.findDeviceMembership(r, userID, deviceID); live != nil {
-		series, leave = m.buildExpiry(live), m.newServerLeave(live, reason)
+		series, leave = m.buildExpiry(live), newServerLeave(m, live, reason)
 	}
 	if len(series.GetMembershipId()) > 0 {
 		series.IsHungUp = true

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -81,7 +82,7 @@ func (s *Service) isKnownUser(userID string) bool {
 	if roomCount > 0 || len(s.rooms.Calls.ListDevices(userID)) > 0 {
 		return true
 	}
-	hasStay, err := s.rooms.GetStore().HasStay(userID)
+	hasStay, err := store.HasStay(s.rooms.GetStore(), userID)
 	s.rooms.CheckStore(err)
 	return hasStay
 }

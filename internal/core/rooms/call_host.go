@@ -116,7 +116,7 @@ func (h CallHost) GetGapEnd() elapsed.Time { return h.ElapsedClock.GetGapEnd() }
 func (h CallHost) MayFollowOutage(duration time.Duration) bool {
 	return h.ElapsedClock.MayFollowOutage(duration)
 }
-func (h CallHost) GetWallTime() time.Time  { return h.Clock.WallTime() }
+func (h CallHost) GetWallTime() time.Time { return h.Clock.WallTime() }
 
 func (h CallHost) GetLogStatus() (isKnown, isIntact bool) {
 	status := h.Table.GetLogStatus()

@@ -69,22 +69,21 @@ func (m *Mirror) checkSpace(snapshotSize uint64) error {
 	case 0:
 		// Any of them may return first, and be the only one.
 		for _, name := range m.chosen {
-			if err := m.checkQuota(name, m.log.getSize()+snapshotSize, "a mirror that is not linked"); err != nil {
+			if err := checkQuota(name, m.quotas[name], m.log.getSize()+snapshotSize, "a mirror that is not linked"); err != nil {
 				return err
 			}
 		}
 	case 1:
 		// A mirror that refuses records already has no acknowledgement to lose.
 		if state := m.sessions[linked[0]].push; state.stopReason == "" {
-			return m.checkQuota(linked[0], max(state.heldSize, m.log.getSize())+snapshotSize, "the only linked mirror")
+			return checkQuota(linked[0], m.quotas[linked[0]], max(state.heldSize, m.log.getSize())+snapshotSize, "the only linked mirror")
 		}
 	}
 	return nil // Several mirrors that run out of quota are emptied and refilled in turn.
 }
 
-// checkQuota returns an error unless the mirror name is known to accept neededSize bytes. The caller must hold m.mutex.
-func (m *Mirror) checkQuota(name string, neededSize uint64, description string) error {
-	quota := m.quotas[name]
+// checkQuota returns an error unless the mirror name is known to accept neededSize bytes. quota is zero if it is unknown.
+func checkQuota(name string, quota, neededSize uint64, description string) error {
 	if neededSize <= cmp.Or(quota, minQuota) {
 		return nil
 	}
