@@ -1923,10 +1923,13 @@ func (x *CallGrant) GetRevokedKinds() []GrantKind {
 // CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
 // membership ID, so an origin can end only its own users' memberships.
 type CallLeave struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DeviceId      string                 `protobuf:"bytes,1,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Reason        LeaveReason            `protobuf:"varint,3,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DeviceId  string                 `protobuf:"bytes,1,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Reason    LeaveReason            `protobuf:"varint,3,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
+	// The server may have been down for over 20 s, and the device has not resumed since. So created_at_ms is only an
+	// upper bound of the end of the stay.
+	FollowsOutage bool `protobuf:"varint,170,opt,name=follows_outage,json=followsOutage,proto3" json:"follows_outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1980,6 +1983,13 @@ func (x *CallLeave) GetReason() LeaveReason {
 		return x.Reason
 	}
 	return LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+func (x *CallLeave) GetFollowsOutage() bool {
+	if x != nil {
+		return x.FollowsOutage
+	}
+	return false
 }
 
 var File_rollcall_v1_event_proto protoreflect.FileDescriptor
@@ -2121,12 +2131,13 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"durationMs\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\tR\x06userId\x12;\n" +
 	"\rgranted_kinds\x18\x04 \x03(\x0e2\x16.rollcall.v1.GrantKindR\fgrantedKinds\x12;\n" +
-	"\rrevoked_kinds\x18\x05 \x03(\x0e2\x16.rollcall.v1.GrantKindR\frevokedKinds\"y\n" +
+	"\rrevoked_kinds\x18\x05 \x03(\x0e2\x16.rollcall.v1.GrantKindR\frevokedKinds\"\xa1\x01\n" +
 	"\tCallLeave\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x120\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason*j\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12&\n" +
+	"\x0efollows_outage\x18\xaa\x01 \x01(\bR\rfollowsOutage*j\n" +
 	"\x06Intent\x12\x16\n" +
 	"\x12INTENT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eINTENT_PROMOTE\x10\x01\x12\x11\n" +
