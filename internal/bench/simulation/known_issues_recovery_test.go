@@ -1,0 +1,230 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// P1, P4: a snapshot of a machine's memory restores its marker and its boot ID with its disk. The simulation cannot restore a
+// process, so it starts one, which has even more chances to notice.
+func TestSnapshotOfMemoryUndoesNoMirroredBan(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		home := f.Servers[serverA]
+		f.join(serverA, "a")
+		time.Sleep(limits.GracePeriod)
+		marker := home.marker.Clone()
+		f.requireNoError(home.CopyData(0))
+		response, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "banned")})
+		if err != nil || !response.GetReceipt().GetIsMirrored() {
+			f.Fatalf("the ban has the response %v and the error %v, expected a mirrored one", response, err)
+		}
+		f.cutServer(serverA)
+		home.Crash()
+		f.requireNoError(restoreFirstCopy(home))
+		if !*omitsTrigger {
+			home.marker = marker
+		}
+		f.requireNoError(home.Start())
+		ctx, cancel := context.WithTimeout(f.Context(), 30*time.Second)
+		defer cancel()
+		if _, err := f.startDevice(deviceOptions{id: "banned"}).WaitJoined(ctx); err == nil {
+			f.Error("the banned user has joined the call")
+		}
+	})
+}
+
+// P3, P4: the server has no mirror, so only its third node has the leave.
+func TestRolledBackMajorityResumesNoDepartedDeviceBeforeItsThirdNode(t *testing.T) {
+	simulate(t, Options{ServerCount: 1, NodeCounts: []int{3}}, func(f *fixture) {
+		f.createRoom()
+		absent, nodes := f.join(serverA, "absent"), f.Servers[serverA].Nodes
+		departedID := absent.GetMembershipID()
+		time.Sleep(limits.GracePeriod)
+		for _, node := range nodes {
+			f.requireNoError(node.CopyData(0))
+			f.Network.Cut(node.Name, absent.hostName)
+		}
+		time.Sleep(limits.MaxSilence)
+		for _, node := range nodes {
+			node.CutPower()
+		}
+		f.Network.HealAll()
+		for _, node := range nodes[:2] {
+			f.requireNoError(errors.Join(restoreFirstCopy(node), node.Start()))
+		}
+		if !*omitsTrigger {
+			f.requireThroughout(20*time.Second, func() error {
+				if absent.verifyResumed() == nil && absent.GetMembershipID() == departedID {
+					return errors.New("the membership whose lease had fired was resumed")
+				}
+				return nil
+			})
+		}
+		f.requireNoError(nodes[2].Start())
+		f.waitUntil(limits.MaxSilence, absent.verifyResumed)
+		if absent.GetMembershipID() == departedID {
+			f.Error("the membership whose lease had fired is in the call")
+		}
+	})
+}
+
+// P2: TestLeaseInADeferredRoomFiresInTime on a server that needs 20 s to adopt its rooms.
+func TestLeaseFiresInTimeDuringALongAdoption(t *testing.T) {
+	options := Options{AdoptionDelay: 20 * time.Second}
+	if *omitsTrigger {
+		options.AdoptionDelay = 0
+	}
+	simulateNodesWith(t, options, func(f *nodeFixture) {
+		f.devices[0].host.PowerOff() // No resume on another node may need the room.
+		time.Sleep(limits.MaxSilence)
+		getStayDuration := f.startVanishingDevice(1, "vanished")
+		time.Sleep(13 * time.Second)
+		f.nodes[0].CutPower()
+		f.requireStayWithinLimits("vanished", getStayDuration())
+	})
+}
+
+// P3.
+func TestRosterOfASlowlyLoadingRoomIsServedInTime(t *testing.T) {
+	options := Options{ServerCount: 2, RoundTrip: defaultRoundTrip, LoadDuration: 11 * time.Second}
+	if *omitsTrigger {
+		options.LoadDuration = time.Second
+	}
+	simulate(t, options, func(f *fixture) {
+		f.createRoom()
+		a := f.join(serverA, "a")
+		f.restartServer(serverA, nil)
+		startedAt := time.Now()
+		f.waitUntil(time.Minute, func() error { return f.verifyRosters(a) })
+		if delay := time.Since(startedAt); delay > limits.ConvergenceTimeout {
+			f.Errorf("the first roster came %v after the start", delay)
+		}
+	})
+}
+
+// P6: the device of server A resumes within the grace period, but after the start of server B.
+func TestRestartJustAfterAPeersRestartDropsNoLiveMember(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		time.Sleep(limits.GracePeriod)
+		a.disconnect()
+		f.Servers[serverA].Terminate()
+		f.requireNoError(f.Servers[serverA].Start())
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(limits.ConvergenceTimeout))
+		time.Sleep(100 * time.Millisecond)
+		if !*omitsTrigger {
+			f.Servers[serverB].Terminate()
+			f.requireNoError(f.Servers[serverB].Start())
+		}
+		time.Sleep(4 * time.Second)
+		f.Network.HealAll()
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b))
+		f.requireSameMembership(a, b)
+		if b.countChanges(client.MemberRemoved, a.id) > 0 {
+			f.Error("device b has removed the live member")
+		}
+	})
+}
+
+// P5: the room's state is on the joiner's own server, and its other servers have no member in the call.
+func TestFirstJoinOfAnEmptyRoomNeedsNoFormerServer(t *testing.T) {
+	simulateRoom(t, 4, func(f *fixture) {
+		f.join(serverB, "b").hangUp()
+		_, err := f.newRoomClient(serverA, creatorName).LeaveRoom(f.Context(), &pb.LeaveRoomRequest{RoomId: f.roomID})
+		f.requireNoError(err)
+		time.Sleep(5 * time.Minute)
+		if !*omitsTrigger {
+			f.Servers[serverB].CutPower()
+		}
+		joiner := f.startDevice(deviceOptions{id: "joiner"})
+		time.Sleep(time.Minute)
+		if err := joiner.verifyResumed(); err != nil {
+			f.Errorf("the first join has not completed after a minute: %v", joiner.GetState().Err)
+		}
+	})
+}
+
+// P6: the end of the call precedes the user's first join by 10 s.
+func TestCallEndFromBeforeAJoinSparesItsRejoin(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		f.join(serverB, "b")
+		time.Sleep(time.Second)
+		f.cutServer(serverA)
+		f.endCall()
+		time.Sleep(10 * time.Second)
+		later := f.join(serverB, "later")
+		if !*omitsTrigger {
+			f.forceRejoin(later)
+		}
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		if slices.Contains(later.getObservations().endReasons, pb.LeaveReason_LEAVE_REASON_CALL_ENDED) {
+			f.Error("the earlier end of the call has ended the rejoin")
+		}
+	})
+}
+
+// P5, P6: the leave of a silent device meets a defect, and a timer repeats it in each new core.
+func TestPanicOfATimerStopsNoOtherCall(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		installed := installDefect(f, serverA)
+		silent := f.join(serverA, "silent")
+		f.createRoom()
+		local, remote := f.join(serverA, "local"), f.join(serverB, "remote")
+		if !*omitsTrigger {
+			installed.functionName.Store(new("executeCallEffect"))
+		}
+		silent.disconnect()
+		time.Sleep(3 * time.Minute)
+		if count := installed.panicCount.Load(); count > 2 {
+			f.Errorf("the core has restarted %d times in 3 minutes; the other call: %v", count, f.verifyCall(local, remote)())
+		}
+	})
+}
+
+// P8: a running call outlasts its token.
+func TestPauseOfAFollowerEndsNoCallWhoseTokenHasExpired(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		if !*omitsTrigger {
+			for _, node := range f.nodes {
+				f.requireNoError(node.SetClockOffset(366 * 24 * time.Hour)) // A token lasts 365 days.
+			}
+		}
+		f.requireThroughout(limits.MaxSilence, verifyDevices(f.devices...))
+		f.pauseNodes(4*time.Second, f.nodes[1])
+		time.Sleep(limits.MaxSilence)
+		if state := f.devices[1].GetState(); state.Phase != client.Joined {
+			f.Errorf("the call is in phase %v after the pause: %v", state.Phase, state.Err)
+		}
+	})
+}
+
+// P8.
+func TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		guests := newGuestFixture(f.fixture)
+		guest := guests.redeem(guests.createChairLink(), "guest")
+		guest.services = f.newNodeServices(1, f.issueToken(serverA, guest.user))
+		guest.knock()
+		f.waitUntil(time.Second, guests.verifyKnocks(guests.chair, "guest"))
+		if !*omitsTrigger {
+			f.requireNoError(f.nodes[1].Pause())
+			defer f.nodes[1].host.Resume()
+		}
+		guests.admit(guests.chair, guest)
+		admittedAt := time.Now()
+		f.requireNoError(guest.waitForAnswer(time.Minute))
+		if delay := time.Since(admittedAt); delay > limits.ConvergenceTimeout {
+			f.Errorf("the knocker learnt of its admission after %v", delay)
+		}
+	})
+}

@@ -1,0 +1,73 @@
+//go:build knownissues
+
+package core
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+var omitsTrigger = flag.Bool("omit-trigger", false, "leave out the trigger of each known issue that supports it, whose test must then pass")
+
+// P5: senders give no key to an unconfirmed member.
+func TestUnprovableBanOfAFormerModeratorWithholdsNoKey(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		roomID, _ := f.startCall(abm)
+		if !*omitsTrigger {
+			f.setLevel(roomID, "@owner:a", "@u:m", 50)
+			f.setLevel(roomID, "@owner:a", "@u:m", 0)
+		}
+		time.Sleep(time.Second)
+		f.muteServer("m")
+		must(0, f.injectEvents("m", "b", roomID, f.signUnattachable(roomID, newBan("@u:m", "@u:a"))))
+		time.Sleep(20 * time.Second)
+		f.servers["b"].expectSuspects(roomID)
+	})
+}
+
+// No promise needs synchronised clocks. This is TestLockAfterARestartKeepsRecentAttendeesOnly with a wall clock that is ahead.
+func TestLockAfterARestartOmitsAnEarlierAttendeeOfAServerWithAFastClock(t *testing.T) {
+	runHall(t, abc[:2], func(f *testFederation, roomID string) {
+		a, b := f.servers["a"], f.servers["b"]
+		if !*omitsTrigger {
+			b.clock = offsetWallClock{f.clock, time.Hour}
+			b.restart()
+			time.Sleep(5 * time.Second)
+		}
+		b.visitCall("earlier", roomID)
+		b.attend("present", roomID)
+		time.Sleep(2 * time.Minute)
+		a.restart()
+		time.Sleep(5 * time.Second)
+		f.setJoinRule(roomID, pb.JoinRule_JOIN_RULE_INVITE)
+		b.attend("earlier", roomID)
+		if slices.Contains(a.listUsers(roomID), "@earlier:b") {
+			t.Error("a user who left 2 minutes before the lock has passed it")
+		}
+	})
+}
+
+// TestModerationAppliesWhileItsParentIsWithheld with a lock, which has no proof.
+func TestLockAppliesWhileItsParentIsWithheld(t *testing.T) {
+	runFederation(t, abm, func(f *testFederation) {
+		a, b := f.servers["a"], f.servers["b"]
+		roomID, _ := f.startCall(abm)
+		time.Sleep(time.Second)
+		f.muteServer("m")
+		if !*omitsTrigger {
+			f.blockFetches("a", "b") // It stands for the minutes for which m can delay that fetch.
+			f.blockFetches("b", "a")
+		}
+		must(0, f.injectEvents("m", "a", roomID, f.servers["m"].newForger(roomID).signJoins(1, a.listHeads(roomID)...)...))
+		f.setJoinRule(roomID, pb.JoinRule_JOIN_RULE_INVITE)
+		time.Sleep(15 * time.Second)
+		b.attend("outsider", roomID)
+		if slices.Contains(b.listUsers(roomID), "@outsider:b") {
+			t.Error("an uninvited user has joined 15 s after the lock")
+		}
+	})
+}
