@@ -20,7 +20,7 @@ There is one file for each design decision or series of measurements, with the o
 
 ## Bugs
 
-There is one file for each bug: what found it, how it showed, its cause, its fix and its test.
+There is one file for each bug: what found it, how it showed, its cause, its fix and its test. [One table](bugs/known-in-release-0.4.md) has the state of each bug that was known in release 0.4.
 
 | Area | Subjects |
 | --- | --- |

@@ -1,0 +1,119 @@
+# The bugs that were known in release 0.4
+
+A model collected these 111 from the manual, the package READMEs and the journal. 13 are fixed, 52 are open with an expected-failure test, 44 are open without one,
+and 2 are [impossible to fix](../../docs/known-issues.md). A state links to the bug's file, its test, or its record. A bug that is partly fixed counts as open, and those without a test were not tried again.
+Later finds are in the [areas](../README.md#bugs), and the open ones in the [README](../../README.md#known-issues).
+
+| ID | Bug | State | Note |
+| --- | --- | --- | --- |
+| K1 | A snapshot loses a write that no mirror has | [Open, with a test](../../test/known-issues/snapshot-revives-a-membership) | Fixed for [restrictions and link uses](recovery/confirmed-ban-is-lost.md) |
+| K2 | The only mirror with a write is unreachable at the start | [Open, with a test](../../test/known-issues/snapshot-revives-a-membership) | As K1 |
+| K3 | A short disk loss undoes a removal | [Open, with a test](../../test/known-issues/short-outage-loses-a-removal) | [Fixed](recovery/confirmed-ban-is-lost.md) for a removal that has succeeded |
+| K4 | A wipe precedes a ban's answer | [Open, with a test](../../test/known-issues/short-outage-loses-a-removal) | |
+| K5 | A snapshot undoes an update | [Open, with a test](../../test/known-issues/snapshot-undoes-an-update) | |
+| K6 | A mirror of 0.3 reports no rollback | [Fixed](upgrades/faults-beside-release-0.3.md) | |
+| K7 | A snapshot of memory undoes mirrored writes | [Open, with a test](../../test/known-issues/memory-snapshot-undoes-a-ban) | |
+| K8 | A rolled-back majority resumes a leaver | [Open, with a test](../../test/known-issues/rolled-back-majority-resumes-a-leaver) | |
+| K9 | A retirement revokes an honest event | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | |
+| K10 | An event that lost in a fork of room version 2 stays lost | [Open, no test](../decisions/roster/room-version-2-migration.md) | Its case beside 0.3 is fixed |
+| K11 | A late closing ends a later joiner | [Fixed](moderation/final-reason-is-withdrawn.md) | |
+| K12 | A restart returns an ended member | [Fixed](moderation/final-reason-is-withdrawn.md) | |
+| K13 | A promotion returns an ended member | [Fixed](moderation/final-reason-is-withdrawn.md) | |
+| K14 | A peer of 0.3 lists a silent device | [Fixed](upgrades/faults-beside-release-0.3.md) | |
+| K15 | A server that was behind added a leaver in a large run | Open, no test | Not traced |
+| K16 | Held keys failed to decrypt in a large run | Open, no test | Not traced |
+| K17 | Rosters disagree beside a crash loop | [Open, no test](../decisions/checking/seed-campaign.md) | Seed 815041 |
+| K18 | A ghost after a lost lease and a slow load | [Open, no test](../decisions/checking/seed-campaign.md) | Seed 810026 |
+| K19 | A leaver in the first roster after a heal | [Open, with a test](../../test/known-issues/leaver-listed-after-a-heal) | |
+| K20 | A paused write adds a leaver | [Open, with a test](../../test/known-issues/paused-write-adds-a-leaver) | SDKs of 0.2 are now refused |
+| K21 | A stale replica's answer releases a held addition | [Open, no test](sdks/closing-error-releases-an-addition.md) | Never reproduced |
+| K22 | A long grace period shows a member whose leave was lost | [Open, no test](../decisions/checking/seed-campaign.md) | Two scripted attempts did not reproduce it |
+| K23 | A forwarded renewal returns a member whose leave was lost | [Open, no test](tests/checker-excuses.md) | |
+| K24 | A lost kick returns before the next join | [Open, no test](../decisions/roster/lost-joins.md) | |
+| K25 | Concurrent joins exceed `max_call_size` | [Open, with a test](../../test/known-issues/concurrent-joins-exceed-the-call-size) | |
+| K26 | A lost suspension undoes a reinstatement | [Open, with a test](../../test/known-issues/lost-suspension-undoes-a-reinstatement) | |
+| K27 | Release 0.3 repeats a lifted ban | [Fixed](upgrades/faults-beside-release-0.3.md) | |
+| K28 | An unmeasured reboot refuses a waiting join | [Impossible](../../test/known-issues/reboot-refuses-a-waiting-join) | |
+| K29 | An unmeasured reboot spares an overtaken join | [Impossible](../../test/known-issues/reboot-spares-an-overtaken-join) | |
+| K30 | A removal from 0.3 has no age | [Fixed](upgrades/faults-beside-release-0.3.md) | |
+| K31 | Release 0.3 answers a removal early | [Fixed](upgrades/faults-beside-release-0.3.md) | |
+| K32 | A slow tab's join ends as `REPLACED` | [Open, with a test](../../test/known-issues/slow-lobby-join-is-replaced) | |
+| K33 | A join just before a removal's receipt is refused once | [Open, no test](../decisions/roster/joins-in-transit.md) | |
+| K34 | A refusal names a lifted ban | [Open, no test](../decisions/roster/joins-in-transit.md) | |
+| K35 | A lock dates departures by a wall clock | [Open, with a test](../../test/known-issues/lock-trusts-a-wall-clock) | |
+| K36 | Wall clocks decide floors | [Open, no test](../decisions/roster/ended-rights.md) | [Fixed](moderation/servers-disagree-on-a-timed-floor.md) for a floor's length. Stamps still order concurrent grants |
+| K37 | A long adoption delays a lease | [Open, with a test](../../test/known-issues/long-adoption-delays-a-lease) | |
+| K38 | `max_devices_per_user` is exceeded while an index is built | [Open, no test](../decisions/failures/remaining-answers.md) | |
+| K39 | A revoked invitation stays listed | [Fixed](moderation/ended-invite-stays-listed.md) | |
+| K40 | A guest's ban is not listed | [Fixed](moderation/event-stream-omits-restrictions.md) | |
+| K41 | A kick of a misspelt ID succeeds | [Open, no test](../decisions/checking/town-hall-trial.md) | Its case beside 0.3 is fixed |
+| K42 | Ghosts and expiries in overlapping crash loops | [Open, no test](../decisions/failures/large-server-leads.md) | Never reproduced |
+| K43 | A tester's P4 alerts in a crash loop | [Open, no test](nodes/nodes-leads.md) | Never reproduced |
+| K44 | One violation of P7 on a starved worker | [Open, no test](../decisions/speed/generator-speed.md) | Never reproduced |
+| K45 | A restart just after a peer's drops a live member | [Open, with a test](../../test/known-issues/consecutive-restarts-drop-a-member) | |
+| K46 | A stolen key before its retirement | [Open, with a test](../../test/known-issues/stolen-key-before-its-retirement) | Impossible before the report |
+| K47 | A malicious retirement revokes bans | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | |
+| K48 | Withheld promotions delay a ban | [Open, with a test](../../test/known-issues/hostile-server-delays-a-ban) | |
+| K49 | A grant exhausts the stamps | [Open, with a test](../../test/known-issues/grant-exhausts-the-stamps) | |
+| K50 | Two servers split a room | [Open, with a test](../../test/known-issues/colluders-split-a-room) | |
+| K51 | Colluding servers make a room slow for good | [Open, no test](../../internal/graph/README.md#colluding-servers) | |
+| K52 | A former moderator's server withholds keys | [Open, with a test](../../test/known-issues/former-moderator-withholds-keys) | |
+| K53 | A former owner's server takes the room back | [Open, with a test](../../test/known-issues/former-owner-takes-the-room-back) | |
+| K54 | A server backdates a departed user's acts | [Open, with a test](../../test/known-issues/departed-moderator-backdates-a-ban) | |
+| K55 | A withheld parent delays a lock | [Open, with a test](../../test/known-issues/withheld-parent-delays-a-lock) | |
+| K56 | A malicious server's guests skip the waiting room | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
+| K57 | A malicious server hides or keeps another's members | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
+| K58 | A malicious server invents rings, and fills disks with history | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
+| K59 | A hostile mirror interrupts a server with each lost record | [Open, no test](../decisions/failures/one-replay.md) | |
+| K60 | A thief fills the key archive | [Open, with a test](../../test/known-issues/thief-fills-the-key-archive) | |
+| K61 | A change of `user_claim` in the upgrade from 0.3 goes unnoticed | [Open, no test](../decisions/interfaces/account-owners.md) | |
+| K62 | A replayed mark delays a resume | [Open, with a test](../../test/known-issues/replayed-mark-delays-a-resume) | |
+| K63 | A local user fills the operator's socket | [Open, no test](../../internal/gateway/local.go) | |
+| K64 | LiveKit's cryptor plays replays, and its keys never expire | [Open, no test](../../docs/threat-model.md#an-sfu-or-the-network) | [Fixed](sdks/livekit-sfu-forges-frames.md) in browsers. Open with `NewLiveKitKeys`, whose cryptor is not in this repository |
+| K65 | An invite needs no level in room version 3 | [Open, with a test](../../test/known-issues/member-invites-in-version-3) | [Fixed](upgrades/faults-beside-release-0.3.md) for honest servers |
+| K66 | A member forges frames, and a home server invents devices | [Open, no test](../../docs/threat-model.md) | |
+| K67 | A wipe before the first copy blocks the start | [Open, with a test](../../test/known-issues/wipe-before-the-first-copy) | |
+| K68 | A reboot waits for a dead mirror | [Open, no test](../decisions/failures/mirror-quorums.md) | The promises require that wait |
+| K69 | Exports fail without a read limit | [Open, with a test](../../test/known-issues/exit-without-a-read-limit) | |
+| K70 | A former server blocks an empty room | [Open, with a test](../../test/known-issues/former-server-blocks-an-empty-room) | |
+| K71 | Three of four `national` runs failed | [Open, no test](../decisions/speed/runs-on-many-machines.md) | Not run again |
+| K72 | Repeated pauses keep a server unready for 35 s | [Open, no test](keys/paused-write-adds-a-leaver.md) | |
+| K73 | A failed graph page ends the process at its first load | [Open, no test](../../internal/graph/README.md) | |
+| K74 | A join took 44 s, and expired devices returned late | [Open, no test](nodes/nodes-leads.md) | Never reproduced |
+| K75 | A device that cannot receive loses its node | [Open, with a test](../../test/known-issues/blocked-device-loses-its-node) | Its absence from rosters is impossible to avoid |
+| K76 | A disk loss with a long outage ends memberships | [Open, with a test](../../test/known-issues/disk-loss-ends-memberships) | |
+| K77 | A short disk loss ends an offline device's membership | [Open, with a test](../../test/known-issues/offline-device-and-a-short-disk-loss) | |
+| K78 | An earlier end of the call ends a rejoin | [Open, with a test](../../test/known-issues/earlier-call-end-ends-a-rejoin) | |
+| K79 | Browsers stay on a hung node behind one name | [Open, with a test](../../test/known-issues/browser-behind-one-name) | |
+| K80 | Chromium dials late after a power loss | [Open, with a test](../../test/known-issues/throttled-browser-dials-late) | |
+| K81 | A device without a mark waits among joiners | [Open, with a test](../../test/known-issues/unmarked-device-in-overload) | |
+| K82 | A flood of joiners mutes members | [Open, with a test](../../test/known-issues/flood-of-joiners-mutes-members) | |
+| K83 | A node's loss under a packet limit | [Open, with a test](../../test/known-issues/node-loss-under-a-packet-limit) | |
+| K84 | A sudden packet limit starts a lasting overload | [Open, no test](../decisions/failures/node-loss-detection.md) | |
+| K85 | A hung lookup of the mark's subdomain delays a dial | [Open, no test](../decisions/failures/known-limits.md) | |
+| K86 | A pause ends a call whose token has expired | [Open, with a test](../../test/known-issues/expired-token-ends-a-call) | |
+| K87 | Wrongful leaves after losses of a majority | [Open, no test](../decisions/checking/seed-campaign.md) | Seeds 810011 and 936002 |
+| K88 | Quiet calls exceed the CPU | [Open, with a test](../../test/known-issues/quiet-calls-exceed-the-cpu) | |
+| K89 | Slow resumes mute senders | [Open, with a test](../../test/known-issues/slow-resumes-mute-senders) | |
+| K90 | A key arrives after its switch | [Open, with a test](../../test/known-issues/key-arrives-after-its-switch) | |
+| K91 | A thin link or a sender's outage loses keys | [Open, no test](../decisions/keys/key-rotation.md) | |
+| K92 | Joins are late in the failover of 100,000 devices | [Open, no test](../../docs/performance.md#several-nodes) | |
+| K93 | A distant peer's events are late in a slow failover | [Open, with a test](../../test/known-issues/distant-peer-in-a-slow-failover) | |
+| K94 | Repeated pauses of leaders | [Open, with a test](../../test/known-issues/repeated-leader-pauses) | |
+| K95 | Rosters are late after a start from old disks | [Open, no test](../decisions/checking/independent-check.md) | |
+| K96 | Rosters and events are late when starts coincide | [Open, no test](../decisions/checking/seed-campaign.md) | |
+| K97 | A slow load delays a roster | [Open, with a test](../../test/known-issues/slow-load-delays-a-roster) | |
+| K98 | A restore on a thin link | [Open, with a test](../../test/known-issues/restore-on-a-thin-link) | |
+| K99 | A browser's backoff after an overload | [Open, with a test](../../test/known-issues/joiner-backoff-after-an-overload) | |
+| K100 | Joiners of one call redial late | [Open, with a test](../../test/known-issues/joiners-of-one-call-redial-late) | |
+| K101 | A late retry hint after a burst | [Open, with a test](../../test/known-issues/late-retry-hint-after-a-burst) | |
+| K102 | A rising round trip gives `is_mirrored` false | [Open, no test](../decisions/checking/seed-campaign.md) | Seed 812024 |
+| K103 | A first join among 15,000 past members takes 10 s | [Open, no test](../decisions/checking/independent-check.md) | |
+| K104 | A load balancer keeps requests on a hung node | [Open, no test](../decisions/interfaces/pages-in-outages.md) | |
+| K105 | A paused node delays an admission | [Open, with a test](../../test/known-issues/paused-node-delays-an-admission) | |
+| K106 | Reconnections that no fault explains | [Open, no test](overload/unplanned-reconnections.md) | |
+| K107 | Late keys on starved machines | [Open, no test](../decisions/failures/cpu-reserve.md) | Not traced |
+| K108 | An erasure among a million stays is slow | [Open, no test](../decisions/roster/erasure-by-index.md) | |
+| K109 | A concurrent demotion withdraws a final reason | [Fixed](moderation/final-reason-is-withdrawn.md) | |
+| K110 | A guest returns after a reversed ban or rule | [Fixed](moderation/final-reason-is-withdrawn.md) | |
+| K111 | A reversed lock withdraws a final reason | [Fixed](moderation/final-reason-is-withdrawn.md) | |
