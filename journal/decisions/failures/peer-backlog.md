@@ -9,7 +9,9 @@ A [banned device decrypted](../../bugs/overload/ban-behind-a-backlog.md) for 40 
 2. The events lane holds about a second of the receiver's work. The rest stays in the origin's store, where a checkpoint can replace it.
 3. An applied renewal extends the shown entries, whatever its age.
 
-**Result.** On real processes with that load, one run of each script had no violation of any rule. The origin kept its 2,300 updates a second, and the lockout took 8.4 s.
+**Result.** On real processes with that load, no run removed a live member or broke P4, and the origin kept its 2,300 updates a second. In three runs with bans, the lockout took 8.4, 14.3 and 6.4 s.
+In the second, the starved process read nothing for 3 s several times, so its links closed as silent: nine removals came 8 s after their bans, and 236 frames failed (P5).
+A likely cause, which is untested, is that the fetch of the deferred history takes all of its spare CPU time.
 
 | One run each | Result |
 | --- | --- |
