@@ -291,8 +291,12 @@ func TestTargetCannotLengthenTheProofOfANewModerator(t *testing.T) {
 			receipt := must(c.engine.ChangeMember(ctx, roomID, "@u:c", targetID, requests.ActionBan, ""))
 			time.Sleep(time.Second)
 			// Each replayed event is authorised, and therefore stored.
-			if linkCount := b.countStoredLinks(roomID); !b.isExcluded(roomID, targetID) || linkCount != 2 {
-				t.Errorf("target %s: %d events were replayed, expected the ban to apply with 2", targetID, linkCount)
+			expectedCount := 2
+			if !isDemoted {
+				expectedCount++ // That target is in the call, so a binding removal follows the ban.
+			}
+			if linkCount := b.countStoredLinks(roomID); !b.isExcluded(roomID, targetID) || linkCount != expectedCount {
+				t.Errorf("target %s: %d events were replayed, expected the ban to apply with %d", targetID, linkCount, expectedCount)
 			}
 			for _, link := range c.buildProof(roomID, receipt.EventId) {
 				if body := must(event.Decode(link.Event)).Body; !isDemoted && body.GetPowerLevels() != nil && string(body.IntentUserId) != "@u:c" {

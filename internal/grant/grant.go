@@ -67,21 +67,23 @@ func (w *originWinners) findWinner(kind pb.GrantKind, userID string) *Grant {
 type Table struct {
 	byID     map[event.ID]*Grant
 	byPrefix map[uint64]*Grant
-	// unauthorized has the part of byID whose senders are not known to have been moderators.
+	// unauthorized has the part of byID whose senders are not known to have been moderators, or whose stamps exceed the limit of Clock.
 	unauthorized    map[*Grant]bool
 	winnersByOrigin map[string]*originWinners
 	// silences has the winners of the kind SILENCE by user ID.
 	silences                       map[string][]*Grant
 	countsByOrigin, countsBySender map[string]int
 	removed                        []*Grant
+	// firstEarlyStampUs is zero, or at most the least stamp beyond that limit.
+	firstEarlyStampUs int64
 	// Clock has the stamps of all authorised grants.
 	Clock Clock
 }
 
-// Add takes an event with a CallGrant. isAuthorized is set if its sender is or was a moderator.
-func (t *Table) Add(added *event.Event, datedAt elapsed.Time, isAuthorized bool) {
-	if t.byID[added.ID] != nil {
-		return
+// Add takes an event with a CallGrant, and reports whether it is authorised. isAuthorized is set if its sender is or was a moderator.
+func (t *Table) Add(added *event.Event, datedAt elapsed.Time, isAuthorized bool) bool {
+	if g := t.byID[added.ID]; g != nil {
+		return !t.unauthorized[g]
 	}
 	if t.byID == nil {
 		t.byID, t.unauthorized, t.countsByOrigin = map[event.ID]*Grant{}, map[*Grant]bool{}, map[string]int{}
@@ -92,17 +94,19 @@ func (t *Table) Add(added *event.Event, datedAt elapsed.Time, isAuthorized bool)
 	t.byID[added.ID], t.byPrefix[added.ID.GetPrefix()] = g, g
 	t.countsByOrigin[added.Stream.Origin]++
 	t.countsBySender[added.Body.Sender]++
-	if isAuthorized {
+	if isAuthorized && !t.deferIfEarly(g) {
 		t.resolveGrant(g)
 	} else {
 		t.unauthorized[g] = true
 	}
+	return !t.unauthorized[g]
 }
 
 // AuthorizeSenders follows each attachment of control events. It returns the grants that it has authorised, in the order of their stamps.
 func (t *Table) AuthorizeSenders(wasModerator func(userID string) bool) (authorized []*Grant) {
+	t.firstEarlyStampUs = 0
 	for g := range t.unauthorized {
-		if wasModerator(g.Body.Sender) {
+		if wasModerator(g.Body.Sender) && !t.deferIfEarly(g) {
 			delete(t.unauthorized, g)
 			t.resolveGrant(g)
 			authorized = append(authorized, g)
@@ -266,23 +270,3 @@ func (t *Table) IsEmpty() bool { return len(t.byID) == 0 }
 
 // Count returns the number of grants that the server origin has signed.
 func (t *Table) Count(origin string) int { return t.countsByOrigin[origin] }
-
-// Clock is the hybrid logical clock of a room's hands and grants. A stamp exceeds every stamp that its server has seen, so wrong
-// wall clocks reorder only concurrent actions.
-type Clock struct{ latestUs int64 }
-
-// Any server can stamp a hand. Beyond maxWallStampUs, one advances a Clock by at most maxHandStepUs, so that it cannot exhaust the stamps.
-const maxWallStampUs, maxHandStepUs = 1 << 53, 1 << 20
-
-// ObserveHand takes a CallEntry.hand_raised_at_us.
-func (c *Clock) ObserveHand(stampUs int64) {
-	if stampUs <= max(c.latestUs, maxWallStampUs)+maxHandStepUs {
-		c.latestUs = max(c.latestUs, stampUs)
-	}
-}
-
-// NextStamp advances the clock.
-func (c *Clock) NextStamp(wallTime time.Time) int64 {
-	c.latestUs = min(max(c.latestUs+1, min(wallTime.UnixMicro(), maxWallStampUs)), event.MaxStampUs)
-	return c.latestUs
-}

@@ -535,10 +535,17 @@ func TestExpiredLinksAndDecisionsAreDeleted(t *testing.T) {
 		}
 		time.Sleep(11 * time.Minute)
 		requireStored(2, len(guests))
-		f.requireNoError(f.Servers[serverA].SetClockOffset(time.Hour + limits.GuestTokenLifetime))
-		time.Sleep(11 * time.Minute)
-		requireStored(2, len(guests)) // A wrong wall clock alone deletes nothing.
 		f.skipTime(serverA, time.Hour+limits.GuestTokenLifetime)
+		time.Sleep(11 * time.Minute)
+		f.requireNoError(f.Servers[serverA].SetClockOffset(0))
+		requireStored(2, len(guests)) // A wrong wall clock deletes nothing.
+		for _, server := range f.Servers {
+			server.Crash() // The elapsed clock counts this downtime.
+		}
+		time.Sleep(time.Hour + limits.GuestTokenLifetime)
+		for _, server := range f.Servers {
+			f.requireNoError(server.Start())
+		}
 		time.Sleep(11 * time.Minute)
 		requireStored(1, 0)
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/grant"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -67,10 +66,11 @@ func (s *Stage) revokeEndedFloors() {
 	s.markOverdueFloors()
 	for _, floor := range s.grants.ListFloors() {
 		senderID, parentIDs := floor.Body.Sender, floor.Body.ControlParents
-		if floor.Stream.Origin != r.table.ServerName || floor.StampUs == event.MaxStampUs ||
+		if floor.Stream.Origin != r.table.ServerName ||
 			!floor.HasExpired(s.getTime()) && (!r.GetState().HasAllEvents(parentIDs) || r.Control.IsBusy() || !s.hasLostGrants(senderID, parentIDs)) {
 			continue
 		}
+		s.grants.Clock.NextStamp(r.table.Clock.WallTime()) // It keeps the revocation's stamp within the limit.
 		revocation := &pb.CallGrant{
 			StampUs: floor.StampUs + 1, DurationMs: uint32(limits.MaxGrantDuration.Milliseconds()), UserId: floor.UserId, RevokedKinds: []pb.GrantKind{pb.GrantKind_GRANT_KIND_FLOOR},
 		}

@@ -38,6 +38,25 @@ func (s *Stage) observeAuthorizedGrant(authorized *event.Event) {
 	}
 }
 
+func (s *Stage) hasEarlyGrant() bool {
+	if s.grants == nil {
+		return false
+	}
+	isWaiting, _ := s.grants.HasEarlyGrant()
+	return isWaiting
+}
+
+// authorizeEarlyGrants applies the grants whose stamps the limit of grant.Clock has reached.
+func (s *Stage) authorizeEarlyGrants() {
+	if !s.hasEarlyGrant() {
+		return
+	}
+	s.grants.Clock.AdvanceLimit(s.room.table.Clock.WallTime())
+	if _, isDue := s.grants.HasEarlyGrant(); isDue {
+		s.observeUpdate(nil, false, true)
+	}
+}
+
 // FindFinalLiftingStamp returns the stamp of the owner's last end of the call, or zero. A demotion can void that of any other moderator.
 func (s *Stage) FindFinalLiftingStamp() int64 {
 	return s.loadGrants().FindCallEndStamp(roomgraph.Ownership{Graph: s.room.GetState()}.GetOwner())

@@ -31,12 +31,15 @@ func (g *GuestRecords) hasExpired(startUs int64, lifetime time.Duration, expires
 	return startUs != 0 && g.getAge(startUs) >= lifetime || !isMeasured && g.getWallTimeMs() >= expiresAtMs
 }
 
-func (g *GuestRecords) hasDecisionExpired(decision *pb.DecisionRecord) bool {
-	lifetime := limits.AdmissionLifetime
+func getDecisionLifetime(decision *pb.DecisionRecord) time.Duration {
 	if decision.Admission == nil {
-		lifetime = limits.KnockRefusalLifetime
+		return limits.KnockRefusalLifetime
 	}
-	return g.hasExpired(decision.DecidedElapsedUs, lifetime, decision.ExpiresAtMs)
+	return limits.AdmissionLifetime
+}
+
+func (g *GuestRecords) hasDecisionExpired(decision *pb.DecisionRecord) bool {
+	return g.hasExpired(decision.DecidedElapsedUs, getDecisionLifetime(decision), decision.ExpiresAtMs)
 }
 
 func (g *GuestRecords) getDecisionAge(decision *pb.DecisionRecord) time.Duration {
@@ -60,15 +63,20 @@ func (g *GuestRecords) CommitExpiry(link *pb.GuestLinkRecord) {
 	}
 }
 
-// isObsolete reports whether a stored link or decision may be deleted. A link stays while the tokens of its guests last.
+// isObsolete reports whether a stored link or decision may be deleted. A link stays while the tokens of its guests last. The wall clock
+// deletes no usable record that has a reading, since it may be corrected.
 func (g *GuestRecords) isObsolete(record proto.Message) bool {
+	isOlder := func(startUs int64, lifetime time.Duration, endMs int64) bool {
+		return startUs != 0 && g.getAge(startUs) >= lifetime || startUs == 0 && g.getWallTimeMs() >= endMs
+	}
 	link, isLink := record.(*pb.GuestLinkRecord)
 	if !isLink {
-		return g.hasDecisionExpired(record.(*pb.DecisionRecord))
+		decision := record.(*pb.DecisionRecord)
+		return isOlder(decision.DecidedElapsedUs, getDecisionLifetime(decision), decision.ExpiresAtMs)
 	}
 	obsoleteAtMs := link.ExpiresAtMs + limits.GuestTokenLifetime.Milliseconds()
 	return link.IsRevoked && g.getWallTimeMs() >= obsoleteAtMs ||
-		g.hasExpired(link.CreatedElapsedUs, time.Duration(link.LifetimeMs)*time.Millisecond+limits.GuestTokenLifetime, obsoleteAtMs)
+		isOlder(link.CreatedElapsedUs, time.Duration(link.LifetimeMs)*time.Millisecond+limits.GuestTokenLifetime, obsoleteAtMs)
 }
 
 // NewLink returns a link that is not stored yet.

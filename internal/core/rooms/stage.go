@@ -169,8 +169,8 @@ func (s *Stage) loadGrants() *grant.Table {
 }
 
 func (s *Stage) addGrant(added *event.Event) (isAuthorized bool) {
-	isAuthorized = s.room.GetState().WasModerator(added.Body.Sender)
-	s.grants.Add(added, elapsed.Time(added.Signed.RemovalElapsedUs), isAuthorized)
+	s.grants.Clock.AdvanceLimit(s.room.table.Clock.WallTime())
+	isAuthorized = s.grants.Add(added, elapsed.Time(added.Signed.RemovalElapsedUs), s.room.GetState().WasModerator(added.Body.Sender))
 	s.isStale = s.isStale || isAuthorized
 	return isAuthorized
 }
@@ -276,11 +276,12 @@ func (s *Stage) Refresh() {
 }
 
 func (s *Stage) hasTimer() bool {
-	return (s.nextExpiryAt != 0 || s.room.Roster.ConfirmationLimit != 0 && s.Exists()) && s.room.Roster.Len() > 0
+	return (s.nextExpiryAt != 0 || s.hasEarlyGrant() || s.room.Roster.ConfirmationLimit != 0 && s.Exists()) && s.room.Roster.Len() > 0
 }
 
 // runTimer reports whether it must be called again.
 func (s *Stage) runTimer() bool {
+	s.authorizeEarlyGrants()
 	if s.markOverdueFloors() || s.isExpiryDue() || s.isSuspended != s.isSuspensionDue() {
 		s.room.MarkDirty()
 	}

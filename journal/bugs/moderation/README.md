@@ -22,6 +22,7 @@
 - [`WatchEvents` omitted guests' bans and silences](event-stream-omits-restrictions.md)
 - [A membership returned after a final reason](final-reason-is-withdrawn.md)
 - [A former server's first decline was refused in a room of version 2](former-server-cannot-decline.md)
+- [One grant used up a room's stamps](grant-exhausts-the-stamps.md)
 - [One moderator's grants blocked the stage for a day](grants-block-the-stage.md)
 - [A lock, an unlock or the end of a call was undone in a busy room](history-setting-reverted.md)
 - [A kick and its target's join in one batch ended no membership](kick-and-join-in-one-batch.md)

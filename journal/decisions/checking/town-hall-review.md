@@ -17,7 +17,7 @@ A model that had not written the code read it, and turned each doubt into a test
 The check of resumes first broke P6. An edge passed a departed device's pending resume to the next leader in a session with only its two IDs, so the core refused it and the lease fired:
 seed 71011 of `TestOverlappingNodeSchedules`. That session now has the device's whole description, which also keeps the name and kind of a restored entry.
 
-One fault remains, with an expected-failure test: [a grant with the greatest stamp](../../../test/known-issues/grant-exhausts-the-stamps).
+One fault remains, with an expected-failure test: [a grant with the greatest stamp](../../bugs/moderation/grant-exhausts-the-stamps.md).
 
 ## Wrong guesses
 

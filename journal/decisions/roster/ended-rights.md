@@ -23,9 +23,10 @@ Links and decisions expire by the elapsed clock. The server that signed a floor 
 **What no design avoids.** If all servers were down together, only a wall clock can tell a second from a day. Then the server that owns the right reads its own, and the others follow it.
 A fast clock there ends a floor on all servers. One that was visibly set back ends a timed floor too. Another server uses its own estimate only while it does not hear the signer.
 
-**What remains.**
+**Results.** The costs are with [binding removals](binding-removals.md). Before the change, `TestEndingSchedules` failed 20 of 20 seeds, and afterwards it passed 1,000 new ones.
+
+## What remains
 
 - An admission works again if the event that ended it is revoked later. Storing each end would take a write for every guest at the end of a call.
-- Stamps still order concurrent floors and silences, and [a malicious moderator's server can exhaust them](../../../test/known-issues/grant-exhausts-the-stamps).
-
-**Results.** The costs are with [binding removals](binding-removals.md). Before the change, `TestEndingSchedules` failed 20 of 20 seeds.
+- Stamps order concurrent floors and silences, so wall clocks decide which of two such requests wins. All servers agree on the winner.
+- After an unmeasured downtime, a fast wall clock suspends an admission until it is corrected, and another server's floor until that server is heard.

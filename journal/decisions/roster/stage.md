@@ -61,7 +61,7 @@ On 32 idle cores, 2,000 hands took 2.5, 2.9 and 3.2 ms, and 20,000 took 36, 43 a
 
 ## The greatest stamp
 
-[A moderator's malicious server can exhaust the stamps](../../../test/known-issues/grant-exhausts-the-stamps). These options were judged by reasoning, and none was built.
+[A moderator's malicious server can exhaust the stamps](../../bugs/moderation/grant-exhausts-the-stamps.md). These options were judged by reasoning. The third was built later: its delay arises only during an attack.
 
 | Option | Result |
 | --- | --- |
