@@ -54,7 +54,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K46 | A stolen key before its retirement | [Open, with a test](../../test/known-issues/stolen-key-before-its-retirement) | Impossible before the report |
 | K47 | A malicious retirement revokes bans | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | |
 | K48 | Withheld promotions delay a ban | [Open, with a test](../../test/known-issues/hostile-server-delays-a-ban) | |
-| K49 | A grant exhausts the stamps | [Open, with a test](../../test/known-issues/grant-exhausts-the-stamps) | |
+| K49 | A grant exhausts the stamps | [Fixed](moderation/grant-exhausts-the-stamps.md) | Not beside a server of release 0.4 |
 | K50 | Two servers split a room | [Open, with a test](../../test/known-issues/colluders-split-a-room) | |
 | K51 | Colluding servers make a room slow for good | [Open, no test](../../internal/graph/README.md#colluding-servers) | |
 | K52 | A former moderator's server withholds keys | [Open, with a test](../../test/known-issues/former-moderator-withholds-keys) | |
