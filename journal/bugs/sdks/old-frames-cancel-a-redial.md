@@ -10,4 +10,6 @@
 
 **Cost.** A connection that recovers with a backlog of over 4 s is replaced.
 
+**What remains.** With the fix, one run of five outages passed. In a second run, one page of eight lost its lease without having shown "joined": [its dial was too slow](../../../test/known-issues/distant-browser-loses-its-lease).
+
 **Tests.** `TestOldFramesDoNotEndALongSilence`, and the last of `web/test/unit/sweep.test.ts`.

@@ -17,6 +17,8 @@ export interface Outage {
   /** Probes wait for pooled connections until then. */
   readonly probesHangUntil: number;
   readonly handshakeDuration?: number;
+  /** That of the connection that the outage ends. */
+  readonly firstHandshakeDuration?: number;
   /** Returns Chromium's random delay, of 1 to 5 s, for the WebSocket with `index`. */
   readonly getDelay: (index: number, createdAt: number) => number;
 }
@@ -79,7 +81,7 @@ export async function simulateOutage(outage: Outage): Promise<{ delay: number; s
     { ...options, serverUrls, clock, socketConstructor, probeServer },
     { needsRoster: false, handleConnection: ignore, handleFrame: ignore, handleStatus: ignore, handleSignOut: ignore },
   );
-  await clock.advance(0);
+  await clock.advance(outage.firstHandshakeDuration ?? 0);
   sockets[0]?.dispatchEvent(new Event("open"));
   for (let age = 0; age < 240 * second; age += 2 * second) {
     await clock.advance(2 * second);
