@@ -172,6 +172,17 @@ func TestErasureCoversRingsOfACallerAndDeclinedInvitations(t *testing.T) {
 	})
 }
 
+func TestRepetitionOfAnUnsavedErasureCoversALaterInvitation(t *testing.T) {
+	simulateNotices(t, 0, func(f noticeFixture) {
+		f.cutServer(serverC)
+		f.eraseUser(f.ann)
+		f.healNetwork()
+		f.ann.awaitList(f.chair.inviteUser(f.roomID, "Budget", f.ann))
+		f.eraseUser(f.ann)
+		f.ann.awaitList()
+	})
+}
+
 func TestInvitationEndsAfterItsServerHasLeft(t *testing.T) {
 	t.Parallel()
 	leaveRoom := func(f noticeFixture, clerk *listUser) {

@@ -90,6 +90,18 @@ func (t *Table) EraseUser(erasure *pb.Erasure) {
 	t.rows.PurgeNotices() // It covers those that were deleted earlier.
 }
 
+// HasErasable reports whether EraseUser would close a notice for the local user userID, or a ring of that user.
+func (t *Table) HasErasable(userID string) bool {
+	for _, ends := range t.endsByTarget {
+		for key := range ends {
+			if t.findNotice(key).GetSenderId() == userID {
+				return true
+			}
+		}
+	}
+	return len(t.listUserNotices(t.options.ServerName, store.HashUserID(userID))) > 0
+}
+
 // closeAcknowledged closes the notices of the acknowledged page whose IDs are in closedIDs.
 func (p *peer) closeAcknowledged(closedIDs [][]byte) {
 	t := p.table

@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -176,7 +177,9 @@ func (s *Service) describeDenial(typedID, deviceID string) restriction {
 func (s *Service) describeErasure(userIDs []string, newestEventMs int64) restriction {
 	return restriction{key: []any{"erasure", userIDs}, findEffect: func(elapsed.Time) (*effect, error) {
 		return newEffectIf(!slices.ContainsFunc(userIDs, func(userID string) bool {
-			return s.rooms.Erasures.FindOwn(userID).GetBeforeMs() <= newestEventMs
+			decisions, err := store.GuestRows{Store: s.rooms.GetStore()}.ListDecisions(store.HashUserID(userID))
+			s.rooms.CheckStore(err)
+			return s.rooms.Erasures.FindOwn(userID).GetBeforeMs() <= newestEventMs || len(decisions) > 0 || s.rooms.Notices.HasErasable(userID)
 		}), nil), nil
 	}}
 }

@@ -38,6 +38,7 @@
 - [A purge left deleted join times in the tables of a large store](purge-skips-rows-of-a-stay.md)
 - [A purge waited 10 minutes for space that was already free](purge-waits-despite-free-space.md)
 - [Expired stays returned after a disk loss until the next sweep](refetched-stays-outlast-retention.md)
+- [A second erasure succeeded and erased nothing](repeated-erasure-skips-invitations.md)
 - [A restored server exported an erased user's stays](restore-exports-erased-stays.md)
 - [A restore kept an erased stay's join time](restore-keeps-an-erased-join-time.md)
 - [A restored server never got the stays of a room that it had left](restore-omits-stays-of-left-rooms.md)
