@@ -372,7 +372,7 @@ func (m *Mirror) deleteSuperseded() error {
 func (m *Mirror) emptyFullCopy() {
 	for _, name := range m.chosen {
 		full, counts := m.sessions[name], m.acknowledged[name]
-		if full == nil || full.push.stopReason == "" || full.push.quota <= m.log.getSize() || len(m.log.listSuperseded(counts)) == 0 || !m.isDrained(full) {
+		if full == nil || !m.log.needsRefill(&full.push, counts) || !m.isDrained(full) {
 			continue
 		}
 		if slices.ContainsFunc(m.chosen, func(other string) bool {
@@ -382,6 +382,11 @@ func (m *Mirror) emptyFullCopy() {
 			m.releaseCopy(full)
 		}
 	}
+}
+
+// needsRefill reports whether a mirror with the copy counts refuses records, and would accept the log without its superseded segments.
+func (l *ownLog) needsRefill(state *pushState, counts recordCounts) bool {
+	return state.stopReason != "" && state.quota > l.getSize() && len(l.listSuperseded(counts)) > 0
 }
 
 // isCovered reports whether the copy other has each readable record of the copy counts, a snapshot that supersedes

@@ -117,23 +117,31 @@ func TestCompactionWaitsForTheQuotaOfAMirrorThatIsDown(t *testing.T) {
 
 // b has more of the current segment, and c more of the snapshot.
 func TestFullMirrorsWithDifferentPartsOfASnapshotAreRefilled(t *testing.T) {
-	runFederation(t, 3, func(f *testFederation) {
-		f.restartWithQuota("b", 1_500_000)
-		f.restartWithQuota("c", 1_500_000)
-		kept, later := makePayloads("kept", 900, 1000), makePayloads("kept later", 200, 1000)
-		f.commitMirrored("a", kept...)
-		stop := f.startCompaction()
-		time.Sleep(3 * roundTrip)
-		f.crash("c")
-		f.commitMirrored("a", later...)
-		time.Sleep(10 * time.Second)
-		requireNoError(t, stop())
-		f.start("c")
-		time.Sleep(10 * time.Second)
-		f.commitMirrored("a", "ban")
-		f.expectLogSize(1_200_000, "a", "b", "c")
-		f.expectRestore(slices.Concat(kept, later, []string{"ban"})...)
-	})
+	for _, compactsAgain := range []bool{false, true} {
+		runFederation(t, 3, func(f *testFederation) {
+			f.restartWithQuota("b", 1_500_000)
+			f.restartWithQuota("c", 1_500_000)
+			kept, later := makePayloads("kept", 900, 1000), makePayloads("kept later", 200, 1000)
+			f.commitMirrored("a", kept...)
+			stop := f.startCompaction()
+			time.Sleep(3 * roundTrip)
+			f.crash("c")
+			f.commitMirrored("a", later...)
+			time.Sleep(10 * time.Second)
+			requireNoError(t, stop())
+			if compactsAgain {
+				f.commit("a", "expired")
+				stop = f.startCompaction()
+				time.Sleep(time.Minute)
+			}
+			f.start("c")
+			time.Sleep(time.Minute)
+			requireNoError(t, stop())
+			f.commitMirrored("a", "ban")
+			f.expectLogSize(1_200_000, "a", "b", "c")
+			f.expectRestore(slices.Concat(kept, later, []string{"ban"})...)
+		})
+	}
 }
 
 func TestCompactionWaitsForDiskSpace(t *testing.T) {

@@ -65,6 +65,13 @@ func (m *Mirror) checkSpace(snapshotSize uint64) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	linked := slices.DeleteFunc(slices.Clone(m.chosen), func(name string) bool { return m.sessions[name] == nil })
+	// Another snapshot could leave each mirror with records that the other lacks, and neither could then be emptied.
+	for _, name := range linked {
+		if len(m.chosen) > 1 && m.log.needsRefill(&m.sessions[name].push, m.acknowledged[name]) {
+			return fmt.Errorf("erasures and retention wait for a compaction of the log, which waits until %s is emptied and refilled; "+
+				"that needs another linked mirror, or a higher mirror_quota_mib there", name)
+		}
+	}
 	switch len(linked) {
 	case 0:
 		// Any of them may return first, and be the only one.

@@ -6,9 +6,10 @@
 
 **Cause.** One had more of the current segment, and the other more of the snapshot, so `isCovered` was false both ways. [An earlier fix](last-copy-released.md) had wrongly assumed that one copy is always the shorter.
 
-**Fix.** A snapshot's records are also covered by the segments from which they were copied. It costs nothing.
+**Fix.** A snapshot's records are also covered by the segments from which they were copied.
+That alone left both stuck after a second compaction during the outage, since neither then had all of its inputs. So a compaction now waits while a mirror needs a refill.
 
-**Not fixed.** By the code, two full mirrors can still each have records that the other lacks, if neither has the whole old log, as after a second compaction during the outage.
-Neither is then emptied, and `own_log_quota` fails until a quota is raised.
+**Cost.** While one mirror is full and the other down, a further erasure waits, and `log_compaction` says why. By the code, mirrors can still be stuck if one was full and the other behind before the first
+compaction. `own_log_quota` then fails until a quota is raised.
 
 **Test.** `TestFullMirrorsWithDifferentPartsOfASnapshotAreRefilled`.
