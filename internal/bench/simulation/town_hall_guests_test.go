@@ -237,13 +237,18 @@ func changeAndRestoreGuestRule(h *townHall, random *rand.Rand) {
 	}
 }
 
-// verifyDirectEntries checks P9 for each join that was served without a moderator's admission. It needs h.guests.mutex.
-func (h *townHall) verifyDirectEntries() {
+// verifyDirectEntries checks P9 for each join that was served without a moderator's admission. A guest whom the guest rule has let in
+// stays admitted, and is in the result. It needs h.guests.mutex.
+func (h *townHall) verifyDirectEntries() (hasEntered map[*hallGuest]bool) {
+	hasEntered = map[*hallGuest]bool{}
 	for _, entry := range h.guests.directEntries {
-		if !h.stage.MayAdmitDirectly(entry.guest.id, entry.guest.server, entry.requestedAt, entry.servedAt) {
+		if h.stage.MayAdmitDirectly(entry.guest.id, entry.guest.server, entry.requestedAt, entry.servedAt) {
+			hasEntered[entry.guest] = true
+		} else if !hasEntered[entry.guest] {
 			h.Errorf("P9: nobody has admitted %s, whose join of %v got a roster or a key at %v", entry.guest.id, entry.requestedAt, entry.servedAt)
 		}
 	}
+	return hasEntered
 }
 
 // verifyNewGuestsWait redeems a new link of each moderator.
@@ -268,9 +273,9 @@ func verifyFinalGuests(h *townHall) {
 	time.Sleep(limits.ConvergenceTimeout)
 	h.verifyNewGuestsWait(chair)
 	h.guests.update(func() {
-		h.verifyDirectEntries()
+		hasEntered := h.verifyDirectEntries()
 		for _, guest := range h.guests.guests {
-			if !guest.mayBeAdmitted && guest.device != nil && guest.device.GetState().Phase == client.Joined {
+			if !guest.mayBeAdmitted && !hasEntered[guest] && guest.device != nil && guest.device.GetState().Phase == client.Joined {
 				h.Errorf("P9: nobody has admitted %s, who is in the call with the guest_rule knock", guest.id)
 			}
 			guest.mayBeAdmitted = true
