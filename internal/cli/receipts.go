@@ -17,7 +17,7 @@ type unsavedError struct{ missingMirrors []string }
 
 func (e unsavedError) Error() string {
 	return fmt.Sprintf("in force here, not saved yet: the change has not reached the mirrors %s, and would be lost with this server's disk\n"+
-		"it is copied when they return; the same command then confirms that, and writes nothing new", strings.Join(e.missingMirrors, ", "))
+		"it is copied when they return; the same command then confirms that", strings.Join(e.missingMirrors, ", "))
 }
 
 // findReceipt returns the receipt of a change that is in force, saved or not, and otherwise nil.

@@ -55,6 +55,30 @@ func (t *Table) FindSilence(policy *Policy, userID string, now elapsed.Time) (la
 	return latest
 }
 
+// RestoredSilence is a silence that is in force although Lifting, the latest lifting of its user, follows it.
+type RestoredSilence struct{ Silence, Lifting *Grant }
+
+// ListRestoredSilences returns those that the server origin has signed.
+func (t *Table) ListRestoredSilences(policy *Policy, origin string, now elapsed.Time) (restored []RestoredSilence) {
+	for userID, listed := range t.silences {
+		var latest *Grant
+		for _, candidates := range [2][]*Grant{listed, t.silences[""]} {
+			for _, g := range candidates {
+				if g.follows(latest) {
+					latest = g
+				}
+			}
+		}
+		if latest.isSilence() {
+			continue
+		}
+		if silence := t.FindSilence(policy, userID, now); silence != nil && silence.Stream.Origin == origin {
+			restored = append(restored, RestoredSilence{silence, latest})
+		}
+	}
+	return restored
+}
+
 // FindCallEndStamp returns the stamp of the last lifting for all users by senderID, or zero.
 func (t *Table) FindCallEndStamp(senderID string) int64 {
 	for _, g := range t.silences[""] {

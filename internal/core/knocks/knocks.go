@@ -44,6 +44,8 @@ type WaitingRoom struct {
 	recipients    map[string]*recipient
 	copies        map[string]*remoteCopy
 	nextExpiryAt  clock.Time
+	// hasOwnChange is set from a change of own until TakeOwnChange.
+	hasOwnChange bool
 	// version changes with the result of ListKnocks, and changed is closed then. changed is nil unless someone waits.
 	version uint64
 	changed chan struct{}
@@ -154,6 +156,7 @@ func (w *WaitingRoom) recordOwnChange(held *ownKnock, delta int) {
 	w.sponsorCounts.add(held.sponsorID, delta)
 	w.counts.add(held.sponsorID, delta)
 	w.counts.add("", delta)
+	w.hasOwnChange = true
 	w.MarkChanged()
 	for _, to := range w.recipients {
 		if to.sequence != 0 && !to.isQueued[userID] {
@@ -208,6 +211,12 @@ func (w *WaitingRoom) Expire(now clock.Time) {
 
 // HasOwnKnocks reports whether a local user waits.
 func (w *WaitingRoom) HasOwnKnocks() bool { return len(w.own) > 0 }
+
+// TakeOwnChange reports whether a local knock has begun or ended since the previous call.
+func (w *WaitingRoom) TakeOwnChange() (hasChanged bool) {
+	hasChanged, w.hasOwnChange = w.hasOwnChange, false
+	return hasChanged
+}
 
 // IsEmpty reports whether w has no knock, and no update to send.
 func (w *WaitingRoom) IsEmpty() bool { return len(w.own)+len(w.copies)+len(w.recipients) == 0 }
@@ -268,6 +277,9 @@ func (w *WaitingRoom) TakeUpdate(serverName string, linkEpoch uint32, now clock.
 // ApplyUpdate takes an update from serverName, whose knocks are valid and its own. It returns false if an earlier update is missing.
 // It ignores the knocks beyond the limits.
 func (w *WaitingRoom) ApplyUpdate(serverName string, update *pb.KnockUpdate, now clock.Time) bool {
+	if update.PreviousSequence == 0 || len(update.RemovedUserIds) > 0 {
+		w.MarkChanged() // A knock may have begun and ended since the previous update.
+	}
 	if update.PreviousSequence == 0 {
 		if w.removeCopy(serverName); len(update.Added) == 0 {
 			return true

@@ -24,12 +24,13 @@ func (q *GuestRequests) Tick() {
 	table := q.service.rooms
 	for roomID, waiting := range q.waitingRooms {
 		waiting.Expire(table.Now)
+		q.storeKnockChange(roomID, waiting)
 		r, err := table.FindRoom(roomID)
 		if err != nil {
 			continue
 		}
 		waiting.observeGate(r)
-		if waiting.HasOwnKnocks() {
+		if waiting.TakeOwnChange() || waiting.HasOwnKnocks() { // An empty update reports a knock that has already ended.
 			q.setRecipients(waiting, q.listRecipients(roomID, r, waiting))
 		}
 		for serverName := range waiting.ListRecipients() {

@@ -50,6 +50,8 @@ type waitingRoom struct {
 	gate roomgraph.Gate
 	// listedAt is the time of the last ListKnocks.
 	listedAt clock.Time
+	// storedVersion is the version of the knocks at the last storeKnockChange.
+	storedVersion uint64
 	// The fields below are used while this server is outside the room. refusedAt is when a server of the room last told a user to
 	// knock, and moderatorServers is the last answer to an update.
 	refusedAt        clock.Time
@@ -67,7 +69,9 @@ func (w *waitingRoom) observeGate(r *rooms.Room) {
 
 func (q *GuestRequests) ensureWaitingRoom(roomID string) *waitingRoom {
 	if q.waitingRooms[roomID] == nil {
-		q.waitingRooms[roomID] = &waitingRoom{WaitingRoom: knocks.New(q.knockCounts)}
+		created := &waitingRoom{WaitingRoom: knocks.New(q.knockCounts)}
+		created.storedVersion, _ = created.GetVersion()
+		q.waitingRooms[roomID] = created
 	}
 	return q.waitingRooms[roomID]
 }

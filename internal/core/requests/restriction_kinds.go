@@ -52,9 +52,9 @@ func (s *Service) newRoomRestriction(roomID string, operation roomsync.Operation
 }
 
 // isRemoved reports whether a removal at writtenAt has left none of the selected devices in the call, or able to rejoin it. A
-// device whose lease has fired since then has no entry, but may have joined after that removal.
+// device that has left since then has no entry, but may have joined after that removal, and have kept its admission or its right to rejoin.
 func (r *Room) isRemoved(writtenAt elapsed.Time, isSelected func(*roster.Entry) bool) bool {
-	return !r.Attendees.HasExpiryAfter(writtenAt) && r.countAdmittedEntries(isSelected) == 0
+	return !r.Attendees.HasLeaveAfter(writtenAt) && r.countAdmittedEntries(isSelected) == 0
 }
 
 func selectDevices(userID, deviceID string) func(*roster.Entry) bool {
@@ -85,6 +85,9 @@ func (s *Service) describeLock(roomID, moderatorID string) restriction {
 
 func (s *Service) describeRemoval(roomID, moderatorID, typedID, deviceID string) restriction {
 	return s.newRoomRestriction(roomID, roomsync.RemoveFromCall, []any{"removal", moderatorID, typedID, deviceID}, func(r *Room, writtenAt elapsed.Time) *effect {
+		if s.Guests.hasKnockChangeSince(roomID, writtenAt) {
+			return nil
+		}
 		return findUserEffect(r.resolveAnyUser(typedID), func(userID string) bool { return r.isRemoved(writtenAt, selectDevices(userID, deviceID)) })
 	})
 }
@@ -103,13 +106,16 @@ func (s *Service) describeOperatorRemoval(roomID, typedID, deviceID string) rest
 func (s *Service) describeCallEnd(roomID, moderatorID string, closesCall bool) restriction {
 	return s.newRoomRestriction(roomID, roomsync.RemoveFromCall, []any{"end of the call", moderatorID, closesCall}, func(r *Room, writtenAt elapsed.Time) *effect {
 		needsClosing := closesCall && r.GetSettings().GetNumber(roomgraph.JoinCallLevel) < roomgraph.ModeratorLevel
-		return newEffectIf(!needsClosing && !r.Stage.HasAnyFloor() && r.isRemoved(writtenAt, func(*roster.Entry) bool { return true }), &pb.ModerationResult{})
+		isEmpty := r.isRemoved(writtenAt, func(*roster.Entry) bool { return true }) && !s.Guests.hasKnockChangeSince(roomID, writtenAt)
+		return newEffectIf(isEmpty && !needsClosing && !r.Stage.HasAnyFloor(), &pb.ModerationResult{})
 	})
 }
 
 func (s *Service) describeSilence(roomID, moderatorID, typedID string) restriction {
 	return s.newRoomRestriction(roomID, roomsync.RemoveFromCall, []any{"silence", moderatorID, typedID}, func(r *Room, _ elapsed.Time) *effect {
-		return findUserEffect(r.resolveAnyUser(typedID), r.Stage.IsSilenced)
+		return findUserEffect(r.resolveAnyUser(typedID), func(userID string) bool {
+			return r.Stage.IsSilenced(userID) && r.Stage.FindGrant(kindFloor, userID) == nil
+		})
 	})
 }
 
@@ -141,8 +147,9 @@ var restrictingSettings = map[string]*roomgraph.Setting{
 }
 
 // describeTightening covers the present value as describeDemotion does, unless that admits every user of the default level.
-func (s *Service) describeTightening(roomID, moderatorID string, setting *roomgraph.Setting, number int64) restriction {
-	described := s.newRoomRestriction(roomID, roomsync.UseState, []any{"setting", moderatorID, setting.Name, number}, func(r *Room, _ elapsed.Time) *effect {
+func (s *Service) describeTightening(roomID, moderatorID string, setting *roomgraph.Setting, value string) restriction {
+	number := setting.ParseNumber(value) // The key has value, since an invalid one has the number of the default.
+	described := s.newRoomRestriction(roomID, roomsync.UseState, []any{"setting", moderatorID, setting.Name, value}, func(r *Room, _ elapsed.Time) *effect {
 		return newEffectIf(r.GetSettings().GetNumber(setting) == number, nil)
 	})
 	described.isTightening = func() bool {

@@ -9,7 +9,7 @@ import (
 // SetRoomSetting gives the setting name a value in the form of GetRoomResponse.settings, or for "" its default.
 func (s *Service) SetRoomSetting(ctx context.Context, roomID, userID, name, value string) (*pb.Receipt, error) {
 	if setting := restrictingSettings[name]; setting != nil {
-		ctx = s.describeTightening(roomID, userID, setting, setting.ParseNumber(value)).attachTo(ctx)
+		ctx = s.describeTightening(roomID, userID, setting, value).attachTo(ctx)
 	}
 	return s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) { return r.GetSettings().BuildChange(userID, name, value) })
 }

@@ -24,6 +24,8 @@ type Admissions struct {
 	verified map[event.MembershipID]verifiedAdmission
 	// hasReviewedLinks is cleared by each change that can end a link.
 	hasReviewedLinks bool
+	// hasRelease04Server is whether findRelease04Server had a result in the last reviewReleases.
+	hasRelease04Server bool
 }
 
 type verifiedAdmission struct {
@@ -161,24 +163,6 @@ func (a *Admissions) precedesLiftedBan(userID string, decision *pb.DecisionRecor
 	age, isFound := stage.loadGrants().FindAge(pb.GrantKind_GRANT_KIND_GUEST_BAN, userID, stage.getTime())
 	return isFound && a.room.table.GuestRecords.getDecisionAge(decision) > age ||
 		!a.room.Attendees.getAttendance().FollowsGuestBan(userID, decision.ControlParents)
-}
-
-// unbannedGuestProtocolVersion is the first protocol version whose servers show the entries of an unbanned guest.
-const unbannedGuestProtocolVersion = 2
-
-// checkUnbannedGuest refuses an unbanned guest while a server in the room would hide its entries.
-func (a *Admissions) checkUnbannedGuest(userID string) error {
-	r := a.room
-	if !r.Attendees.getAttendance().IsUnbannedGuest(userID) {
-		return nil
-	}
-	for _, remote := range r.ListRemoteOrigins() {
-		if version := remote.Peer.ProtocolVersion; remote.IsParticipant && version != nil && *version < unbannedGuestProtocolVersion && !r.IsRevoked(remote.Peer.Name) {
-			return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN,
-				"guest %s was unbanned, but server %s in room %s runs release 0.4, which never shows such a guest: redeem the link again, or have that server upgraded", userID, remote.Peer.Name, r.ID)
-		}
-	}
-	return nil
 }
 
 // AttachToEntry completes the body of a local user's event, if that is an entry.

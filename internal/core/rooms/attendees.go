@@ -18,8 +18,8 @@ import (
 type Attendees struct {
 	room       *Room
 	departures departureLog
-	// lastExpiryAt is when the leave of a fired lease last arrived, of any user. It is zero after the room's load.
-	lastExpiryAt elapsed.Time
+	// lastLeaveAt is when a leave that no moderator caused last arrived, of any user. It is zero after the room's load.
+	lastLeaveAt elapsed.Time
 	// hasJoinedModerators is cleared by whatever can give JoinModerators work.
 	hasJoinedModerators bool
 }
@@ -75,7 +75,7 @@ func (a *Attendees) selectEnteringUser(userID string) string {
 // invited user accepts the invite.
 func (a *Attendees) AdmitToCall(userID string, request roomsync.Request) error {
 	r := a.room
-	if err := cmp.Or(r.checkJoin(userID, request), r.GetSettings().CheckSupport()); err != nil {
+	if err := cmp.Or(r.checkJoin(userID, request), r.GetSettings().CheckSupport(), r.Admissions.checkUnbannedGuest(userID)); err != nil {
 		return err
 	}
 	if a.selectEnteringUser(userID) == userID {
@@ -113,8 +113,8 @@ func (a *Attendees) joinServerUser(request roomsync.Request) error {
 
 // observeLeave must precede the removal of entry, which may be nil, for reason. isHistory is set if the leave may be old.
 func (a *Attendees) observeLeave(entry *roster.Entry, reason pb.LeaveReason, isHistory bool) {
-	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED && entry != nil && !isHistory {
-		a.lastExpiryAt = a.room.table.GetElapsedTime()
+	if !event.IsByModerator(reason) && entry != nil && !isHistory {
+		a.lastLeaveAt = a.room.table.GetElapsedTime()
 	}
 	switch now := a.room.table.Now; {
 	case isHistory || entry == nil || !entry.IsShown() && !event.IsByModerator(reason):
@@ -124,8 +124,8 @@ func (a *Attendees) observeLeave(entry *roster.Entry, reason pb.LeaveReason, isH
 	}
 }
 
-// HasExpiryAfter reports whether a device of the call has lost its lease after since.
-func (a *Attendees) HasExpiryAfter(since elapsed.Time) bool { return a.lastExpiryAt > since }
+// HasLeaveAfter reports whether a device of the call has hung up or lost its lease after since.
+func (a *Attendees) HasLeaveAfter(since elapsed.Time) bool { return a.lastLeaveAt > since }
 
 // listPresent yields the users of the entries that nothing excludes, shown or expired, and then those of the recent departures.
 // A departure does not count for a user whom a moderator has recently removed.

@@ -73,8 +73,8 @@ func (r exclusionRules) getOwnExclusion(entry *roster.Entry) pb.LeaveReason {
 		return binding.Reason
 	case !r.Own.IsParticipant:
 		return pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
-	case r.GetSettings().HasUnsupportedSetting():
-		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The device rejoins, and the refusal names the setting.
+	case r.GetSettings().HasUnsupportedSetting(), r.Admissions.checkUnbannedGuest(entry.UserID) != nil:
+		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The device rejoins, and the refusal names the setting or the release.
 	}
 	return notExcluded
 }

@@ -84,4 +84,5 @@ func (s *Stage) revokeEndedFloors() {
 func CommitEndedRights(r *Room) {
 	r.Stage.revokeEndedFloors()
 	r.Admissions.reviewLinks()
+	r.Admissions.reviewReleases()
 }

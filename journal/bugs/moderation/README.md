@@ -35,8 +35,11 @@
 - [A ban was lost if one cut spanned its sender's promotion and demotion](lost-ban-of-a-temporary-moderator.md)
 - [A lost kick was not repeated if an invite had followed it](lost-kick-not-repeated-before-invite.md)
 - [An update that returned after a disk loss undid a later one](lost-update-undoes-a-later-one.md)
+- [A new restriction was taken for a repetition, and succeeded without an effect](new-restriction-taken-for-a-repetition.md)
 - [A restart repeated an old kick, and ejected a member who had been invited back](old-kick-repeated-after-invite.md)
 - [An interrupted fetch admitted another server's banned user](partial-fetch-admits-a-banned-guest.md)
+- [A server of release 0.4 that entered a call never listed an unbanned guest](previous-release-hides-an-unbanned-guest.md)
+- [A server of release 0.4 disagreed on a silence that a demotion had restored](previous-release-keeps-a-lifting.md)
 - [A promotion returned the floor and the link that a demotion had ended](promotion-returns-a-floor-and-a-link.md)
 - [A concurrent promotion undoes a ban from before the fork](promotion-undoes-an-old-ban.md)
 - [A refused request made an attendee a member](refused-request-makes-a-member.md)

@@ -20,3 +20,4 @@
 | [move-and-lanes-review](move-and-lanes-review.md) | Review of the vector X25519, the move off a leader and the takeover under load |
 | [town-hall-review](town-hall-review.md) | A review of the stage, guests and transfers |
 | [town-hall-trial](town-hall-trial.md) | A town hall from the manual alone |
+| [restrictions-review](restrictions-review.md) | A review of durable bans and silences, the unsaved answer, and the tests that they changed |

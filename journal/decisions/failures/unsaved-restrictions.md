@@ -26,7 +26,7 @@ That wait is conservative. A repetition in a second cut is unsaved although the 
 
 The first design kept the value until a success. A model that reviewed it noted that few callers repeat, so the next meeting's `EndCall` could have missed a cut-off server's members. It now lasts an hour.
 
-A device whose lease has fired has no entry, and rejoins by itself. So a removal is also written again if any lease of the call has fired since, as far as the room has seen since its load.
+A device whose lease has fired has no entry, and rejoins by itself. So a removal is also written again if any device of the call has left since, as far as the room has seen since its load. A review found [further cases](../../bugs/moderation/new-restriction-taken-for-a-repetition.md).
 
 A level or setting that equals the present one counts as a restriction, since the server cannot tell whether another moderator's tightening to it is saved.
 
