@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,12 +76,23 @@ func TestJoinerLeavesAStarvedNode(t *testing.T) {
 		for index := range 20 {
 			joiners = append(joiners, f.startDevice(deviceOptions{nodeIndex: 1, id: fmt.Sprint("joiner", index)}))
 		}
-		time.Sleep(limits.ConvergenceTimeout)
-		f.joinNode(2, "other")
-		for _, joiner := range joiners {
-			if state := joiner.GetState(); state.Phase != client.Joined {
-				f.Fatalf("%d joiners still wait after 10 s: %v", countUnjoined(joiners), state.Err)
+		// A joiner's state has only its last error, which can be that of a later dial.
+		shedErrors := map[*device]error{}
+		for startedAt := time.Now(); time.Since(startedAt) < limits.ConvergenceTimeout; time.Sleep(50 * time.Millisecond) {
+			for _, joiner := range joiners {
+				if err := joiner.GetState().Err; err != nil && strings.Contains(err.Error(), "for a new join") {
+					shedErrors[joiner] = err
+				}
 			}
+		}
+		f.joinNode(2, "other")
+		for joiner, err := range shedErrors {
+			if joiner.verifyResumed() != nil {
+				f.Fatalf("%d joiners still wait after 10 s: %v", countUnjoined(joiners), err)
+			}
+		}
+		if count := countUnjoined(joiners); count > 0 {
+			f.Errorf("%d joiners still wait after 10 s, although none of them was shed", count)
 		}
 	})
 }
