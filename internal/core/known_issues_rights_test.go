@@ -71,3 +71,23 @@ func TestLockAppliesWhileItsParentIsWithheld(t *testing.T) {
 		}
 	})
 }
+
+// P3, P6: a cut of 10 s must remove nobody, and server m has not restarted.
+func TestFalseRefusalHidesNoMemberOfAnotherServer(t *testing.T) {
+	serverNames := []string{"a", "b", "c", "m"}
+	runFederation(t, serverNames, func(f *testFederation) {
+		b := f.servers["b"]
+		roomID, _ := f.startCall(serverNames)
+		f.servers["a"].isolate()
+		time.Sleep(10 * time.Second)
+		summary := &pb.RoomSummary{RefusedOrigins: []string{"a"}}
+		if *omitsTrigger {
+			summary.RefusedOrigins = nil
+		}
+		must(0, f.inject("m", "b", &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Summary{Summary: summary}}))
+		time.Sleep(linkDelay)
+		if !slices.Contains(b.listUsers(roomID), "@u:a") {
+			t.Error("server b hides the live member of server a")
+		}
+	})
+}

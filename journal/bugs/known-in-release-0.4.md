@@ -1,7 +1,7 @@
 # The bugs that were known in release 0.4
 
-A model collected these 111 from the manual, the package READMEs and the journal. 13 are fixed, 52 are open with an expected-failure test, 44 are open without one,
-and 2 are [impossible to fix](../../docs/known-issues.md). A state links to the bug's file, its test, or its record. A bug that is partly fixed counts as open, and those without a test were not tried again.
+A model collected these 111 from the manual, the package READMEs and the journal. 14 are fixed, 53 are open with an expected-failure test, 42 are open without one,
+and 2 are [impossible to fix](../../docs/known-issues.md). A state links to the bug's file, its test, or its record. A bug that is partly fixed counts as open, unless it remains only beside release 0.4. Those without a test were not tried again.
 Later finds are in the [areas](../README.md#bugs), and the open ones in the [README](../../README.md#known-issues).
 
 | ID | Bug | State | Note |
@@ -29,7 +29,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K21 | A stale replica's answer releases a held addition | [Open, no test](sdks/closing-error-releases-an-addition.md) | Never reproduced |
 | K22 | A long grace period shows a member whose leave was lost | [Open, no test](../decisions/checking/seed-campaign.md) | Two scripted attempts did not reproduce it |
 | K23 | A forwarded renewal returns a member whose leave was lost | [Open, no test](tests/checker-excuses.md) | |
-| K24 | A lost kick returns before the next join | [Open, no test](../decisions/roster/lost-joins.md) | |
+| K24 | A lost kick returns before the next join | [Open, no test](../decisions/roster/lost-joins.md) | By reading, the reason is now `ENTRY_EXPIRED` |
 | K25 | Concurrent joins exceed `max_call_size` | [Open, with a test](../../test/known-issues/concurrent-joins-exceed-the-call-size) | |
 | K26 | A lost suspension undoes a reinstatement | [Open, with a test](../../test/known-issues/lost-suspension-undoes-a-reinstatement) | |
 | K27 | Release 0.3 repeats a lifted ban | [Fixed](upgrades/faults-beside-release-0.3.md) | |
@@ -62,13 +62,13 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K54 | A server backdates a departed user's acts | [Open, with a test](../../test/known-issues/departed-moderator-backdates-a-ban) | |
 | K55 | A withheld parent delays a lock | [Open, with a test](../../test/known-issues/withheld-parent-delays-a-lock) | |
 | K56 | A malicious server's guests skip the waiting room | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
-| K57 | A malicious server hides or keeps another's members | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
+| K57 | A malicious server hides or keeps another's members | [Open, with a test](../../test/known-issues/false-refusal-hides-members) | The test covers only the hiding |
 | K58 | A malicious server invents rings, and fills disks with history | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
 | K59 | A hostile mirror interrupts a server with each lost record | [Open, no test](../decisions/failures/one-replay.md) | |
 | K60 | A thief fills the key archive | [Open, with a test](../../test/known-issues/thief-fills-the-key-archive) | |
 | K61 | A change of `user_claim` in the upgrade from 0.3 goes unnoticed | [Open, no test](../decisions/interfaces/account-owners.md) | |
 | K62 | A replayed mark delays a resume | [Open, with a test](../../test/known-issues/replayed-mark-delays-a-resume) | |
-| K63 | A local user fills the operator's socket | [Open, no test](../../internal/gateway/local.go) | |
+| K63 | A local user fills the operator's socket | [Open, with a test](../../test/known-issues/local-user-blocks-commands) | |
 | K64 | LiveKit's cryptor plays replays, and its keys never expire | [Open, no test](../../docs/threat-model.md#an-sfu-or-the-network) | [Fixed](sdks/livekit-sfu-forges-frames.md) in browsers. Open with `NewLiveKitKeys`, whose cryptor is not in this repository |
 | K65 | An invite needs no level in room version 3 | [Open, with a test](../../test/known-issues/member-invites-in-version-3) | [Fixed](upgrades/faults-beside-release-0.3.md) for honest servers |
 | K66 | A member forges frames, and a home server invents devices | [Open, no test](../../docs/threat-model.md) | |
