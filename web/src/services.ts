@@ -55,7 +55,9 @@ export function createServices(options: ServerOptions): Services {
   const { token } = options;
   const addToken: Interceptor = (next) => async (request) => {
     const value = await getToken({ token }).catch((cause: unknown) => {
-      throw ConnectError.from(cause, cause instanceof SignedOutError ? Code.Unknown : Code.Unavailable);
+      // `ConnectError.from` would report a timeout as Canceled, and keep the code of the function's own request.
+      const code = cause instanceof SignedOutError ? Code.Unknown : Code.Unavailable;
+      throw new ConnectError(ConnectError.from(cause).rawMessage, code, undefined, undefined, cause);
     });
     request.header.set("Authorization", await getAuthorization({ token: value }));
     return next(request);

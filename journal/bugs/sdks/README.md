@@ -60,3 +60,6 @@
 - [With a summary, a new speaker's frames were lost](summary-loses-a-speakers-frames.md)
 - [A redial of a hung LiveKit gateway blocked the device's resume](livekit-redial-blocks-the-resume.md)
 - [The page's waiting room stayed on a lost node](waiting-room-stays-on-a-lost-node.md)
+- [With LiveKit, an unmute opened another camera or microphone](livekit-unmute-changes-the-source.md)
+- [With LiveKit, a screen or the application's own track was sent after it was turned off](livekit-own-tracks-outlive-a-mute.md)
+- [A timeout in the token function ended TypeScript's retried requests](token-timeout-ends-retried-requests.md)

@@ -6,12 +6,15 @@ import {
   ParticipantEvent,
   type Room,
   RoomEvent,
+  type ScreenShareCaptureOptions,
   Track,
+  TrackEvent,
   type TrackPublishOptions,
   type VideoCaptureOptions,
 } from "livekit-client";
 import { convertToError } from "../errors.js";
 import { LocalTracks } from "./local-tracks.js";
+import { ScreenPublisher } from "./screen.js";
 
 export interface DeviceSelection {
   readonly camera?: boolean;
@@ -25,6 +28,7 @@ interface Device {
   readonly kind: "audio" | "video";
   /** Only a call of the application sets it to true. */
   isSelected: boolean;
+  /** It has no `deviceId`; see `#setDeviceId`. */
   captureOptions?: CaptureOptions | undefined;
   publishOptions?: TrackPublishOptions | undefined;
   /** The latest attempt to capture and publish the device. It resolves to its failure, if any. */
@@ -65,6 +69,10 @@ export class DevicePublisher {
     };
     this.#tracks = new LocalTracks(room, deselectTrack, () => this.#update(), reconnect);
     room.localParticipant.on(ParticipantEvent.ParticipantPermissionsChanged, () => this.handleRightsChange());
+    room.localParticipant.on(ParticipantEvent.LocalTrackPublished, ({ track }) => {
+      track?.off(TrackEvent.Restarted, this.#adoptDeviceId).on(TrackEvent.Restarted, this.#adoptDeviceId);
+      this.#adoptDeviceId(track);
+    });
     room.on(RoomEvent.ConnectionStateChanged, () => {
       this.#changeCount++;
       this.handleRightsChange();
@@ -98,11 +106,19 @@ export class DevicePublisher {
   /** LiveKit's own methods would be a second selection, which a reconnection or a prompt can reorder with this one. */
   #redirectLiveKitMethods(): void {
     const { localParticipant } = this.room;
-    const setTrackEnabled = localParticipant.setTrackEnabled.bind(localParticipant);
+    const screen = new ScreenPublisher(this.room, this.#tracks);
     localParticipant.setTrackEnabled = async (source, isEnabled, captureOptions, publishOptions) => {
       const device = this.#findDevice(source);
-      if (!device) return setTrackEnabled(source as never, isEnabled, captureOptions as never, publishOptions);
-      device.captureOptions = (captureOptions as CaptureOptions | undefined) ?? device.captureOptions;
+      if (!device) {
+        if (isEnabled) await screen.startSharing(captureOptions as ScreenShareCaptureOptions, publishOptions);
+        else screen.stopSharing();
+        return localParticipant.getTrackPublication(source);
+      }
+      if (captureOptions) {
+        const { deviceId, ...otherOptions } = captureOptions as CaptureOptions;
+        if (deviceId ?? otherOptions.facingMode) this.#setDeviceId(device, deviceId);
+        device.captureOptions = otherOptions;
+      }
       device.publishOptions = publishOptions ?? device.publishOptions;
       this.#selectDevice(device, isEnabled);
       const error = isEnabled ? await device.attempt : undefined;
@@ -118,12 +134,31 @@ export class DevicePublisher {
     return Object.values(this.#devices).find((device) => device.source === source);
   }
 
+  /** Names the hardware of the next capture. `room.switchActiveDevice` writes the same field, so the latest choice applies. */
+  #setDeviceId({ kind }: Device, deviceId: ConstrainDOMString | undefined): void {
+    Object.assign(this.room.options[`${kind}CaptureDefaults`] ?? {}, { deviceId });
+  }
+
+  /** The application also chooses the hardware by publishing a track of `createLocalTracks`, or by restarting one. */
+  readonly #adoptDeviceId = (track?: Track): void => {
+    const device = track && this.#findDevice(track.source);
+    const captured = device && this.#tracks.listTracks(device.source).find((other) => other === track);
+    const deviceId = captured?.isUserProvided === false && captured.getSourceTrackSettings().deviceId;
+    if (device && deviceId) this.#setDeviceId(device, deviceId);
+  };
+
   #selectDevice(device: Device, isSelected: boolean): void {
+    let hasProvidedTrack = false;
     for (const track of this.#tracks.listTracks(device.source)) {
-      if (!isSelected || track.isMuted || this.#tracks.getPhase(track) === "unpublished") this.#tracks.endTrack(track);
+      if (this.#tracks.getPhase(track) === "unpublished") this.#tracks.endTrack(track);
+      else if (track.isUserProvided) {
+        // Such as a canvas. It cannot be captured again, and the hardware must not replace it.
+        hasProvidedTrack = true;
+        (isSelected ? track.unmute() : track.mute()).catch(this.onError);
+      } else if (!isSelected || track.isMuted) this.#tracks.endTrack(track);
     }
     if (device.track && !this.#tracks.getPhase(device.track)) this.#endCapture(device);
-    device.isSelected = isSelected;
+    device.isSelected = isSelected && (device.isSelected || !hasProvidedTrack);
     device.failedChangeCount = undefined;
     this.#update();
   }

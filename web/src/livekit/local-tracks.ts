@@ -1,8 +1,10 @@
 import {
   ConnectionState,
   EngineEvent,
+  LocalAudioTrack,
   LocalTrack,
   type LocalTrackPublication,
+  LocalVideoTrack,
   ParticipantEvent,
   type Room,
   Track,
@@ -44,7 +46,7 @@ export class LocalTracks {
       .on(ParticipantEvent.LocalTrackPublished, ({ track }) => {
         if (!track) return;
         if (this.#endedTracks.has(track)) queueMicrotask(() => this.#unpublishTrack(track));
-        // LiveKit wraps a MediaStreamTrack only during its publication.
+        // A prepared publication does not call `publishTrack`.
         else if (!this.#statesByTrack.has(track)) this.#addTrack(track).phase = "published";
       })
       .on(ParticipantEvent.LocalTrackUnpublished, ({ track, trackSid }) => {
@@ -65,7 +67,10 @@ export class LocalTracks {
       track.stop();
       throw new Error("cannot publish a track: the LiveKit attachment is closed");
     }
-    if (!(track instanceof LocalTrack)) return this.#publishTrack(track, options);
+    // LiveKit would wrap it too, but a mute or a hang-up could not reach that track before its publication.
+    if (!(track instanceof LocalTrack)) {
+      track = new (track.kind === "audio" ? LocalAudioTrack : LocalVideoTrack)(track, track.getConstraints(), true);
+    }
     track.source = options?.source ?? track.source;
     const state = this.#addTrack(track);
     try {

@@ -61,13 +61,15 @@ async function waitUntilDecoded(sender: Member, receiver: Member, trackCount: nu
   });
 }
 
-/** Waits for 30 more packets of each of two tracks, and fails if either has ever been decoded. */
-async function assertUndecoded(sender: Member, receiver: Member): Promise<void> {
+/** Waits for `count` more packets of each of two tracks, and fails if either has ever been decoded. */
+async function assertUndecoded(sender: Member, receiver: Member, count = 30): Promise<void> {
   const start = await receiver.peer.readTracks(sender.id);
   await waitUntil("more packets of two tracks", timeoutMs, async () => {
     const tracks = await receiver.peer.readTracks(sender.id);
     assert.ok(!tracks.some(({ isDecoded }) => isDecoded), "a forged frame was decoded");
-    return tracks.filter(({ packetCount }, index) => packetCount > (start[index]?.packetCount ?? 0) + 30).length === 2;
+    return (
+      tracks.filter(({ packetCount }, index) => packetCount > (start[index]?.packetCount ?? 0) + count).length === 2
+    );
   });
 }
 
@@ -95,7 +97,8 @@ for (const encryption of ["sframe", "keyProvider"] as const) {
 
     await listener.peer.startResume();
     await publish();
-    await assertUndecoded(forger, listener);
+    // The video has 10 frames a second, so this outlasts the 5 s for which a frame waits for its key.
+    await assertUndecoded(forger, listener, 80);
   });
 }
 

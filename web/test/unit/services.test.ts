@@ -8,7 +8,7 @@ import { describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
-import { Code } from "@connectrpc/connect";
+import { Code, ConnectError } from "@connectrpc/connect";
 import { createServices, SignedOutError, watchKnocks } from "../../src/index.js";
 
 type Handler = (response: ServerResponse) => void;
@@ -299,7 +299,12 @@ test("fails a write on a hung node, and does not repeat it", async (context) => 
 });
 
 test("a failure of the token function is retried, and a sign-out is not", async (context) => {
-  const failures = [new TypeError("Failed to fetch"), new SignedOutError()];
+  const failures = [
+    new TypeError("Failed to fetch"),
+    new DOMException("The operation timed out", "TimeoutError"),
+    new ConnectError("the token service has failed", Code.Internal),
+    new SignedOutError(),
+  ];
   const token = () => Promise.reject(failures.shift() ?? new Error("the request was repeated after the sign-out"));
   const services = createServices({ serverUrl: await startRpcNode(context, answer), token });
   const signal = AbortSignal.timeout(30_000);
