@@ -227,6 +227,9 @@ func (c *Call) applyFrame(frame *pb.ServerFrame, now clock.Time, dating clock.Da
 func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating clock.Dating) error {
 	switch body := message.Body.(type) {
 	case *pb.ServerMessage_Welcome:
+		if err := checkRelease(body.Welcome); err != nil && c.hasJoined() {
+			return err // The server has other nodes, which refuse this one (P8).
+		}
 		c.applyWelcome(body.Welcome)
 	case *pb.ServerMessage_NodeList:
 		c.client.addresses.SetNodeURLs(body.NodeList.NodeUrls)
@@ -282,11 +285,15 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	return nil
 }
 
-func (c *Call) applyWelcome(welcome *pb.Welcome) {
-	err := c.client.confirmUserID(welcome.UserId)
+func checkRelease(welcome *pb.Welcome) error {
 	if !welcome.HasStage { // Every server since release 0.4 sets it.
-		err = fmt.Errorf("server %.300q runs release 0.3 or earlier, which this SDK does not support", welcome.ServerName)
+		return fmt.Errorf("server %.300q runs release 0.3 or earlier, which this SDK does not support", welcome.ServerName)
 	}
+	return nil
+}
+
+func (c *Call) applyWelcome(welcome *pb.Welcome) {
+	err := cmp.Or(checkRelease(welcome), c.client.confirmUserID(welcome.UserId))
 	if err != nil {
 		// The Join was in the frame of the Hello, so the server has admitted the device.
 		if c.leave == nil {

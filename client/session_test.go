@@ -222,3 +222,12 @@ func TestOldServerIsRefusedByName(t *testing.T) {
 		t.Errorf("the call has the error %v, expected one that names the server and its release", err)
 	}
 }
+
+func TestOutdatedNodeFailsOnlyTheConnectionOfAJoinedCall(t *testing.T) {
+	call := newOfflineCall(t)
+	call.membership.hasSnapshot = true
+	err := deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: &pb.Welcome{UserId: "@own:a.test", ServerName: "a.test"}}})
+	if err == nil || call.leave != nil || call.endErr != nil {
+		t.Errorf("the connection has the error %v, the call %v and the leave %v; expected only the first", err, call.endErr, call.leave)
+	}
+}

@@ -63,12 +63,16 @@ export interface Device extends TransportOptions {
   readonly findPin: FindPin;
 }
 
+/** Every server since release 0.4 sets `hasStage`. */
+function checkRelease({ serverName, hasStage }: Welcome): Error | undefined {
+  if (hasStage) return undefined;
+  return new Error(`server "${serverName}" runs release 0.3 or earlier, which this SDK does not support`);
+}
+
 export function applyWelcome(device: Device, welcome: Welcome): void {
-  const { userId, serverName, nodeUrls, hasStage } = welcome;
-  // Every server since release 0.4 sets it.
-  if (!hasStage) {
-    throw new Error(`server "${serverName}" runs release 0.3 or earlier, which this SDK does not support`);
-  }
+  const { userId, nodeUrls } = welcome;
+  const refusal = checkRelease(welcome);
+  if (refusal) throw refusal;
   if (device.userId && device.userId !== userId) {
     throw new Error(`the token belongs to ${userId}, expected ${device.userId}`);
   }
@@ -348,6 +352,12 @@ export class Session implements TransportListener {
   }
 
   async #handleWelcome(connection: Connection, welcome: Welcome): Promise<void> {
+    const refusal = checkRelease(welcome);
+    // The server has other nodes, which refuse this one (P8).
+    if (refusal && this.#hasJoined) {
+      connection.fail(refusal);
+      return;
+    }
     try {
       applyWelcome(this.device, welcome);
     } catch (error) {

@@ -18,3 +18,4 @@
 - [In a room of version 2, a lock was lost if its sender then left](version-2-lock-lost-after-leave.md)
 - [A restarted server created rooms of version 2](version-2-room-after-a-restart.md)
 - [A partly upgraded server entered a room of version 3, and its old nodes exited](version-3-room-stops-old-nodes.md)
+- [One node of release 0.3 ended a running call](outdated-node-ends-a-call.md)

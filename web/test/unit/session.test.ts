@@ -253,3 +253,13 @@ test("a server of release 0.3 is refused by name", async () => {
   socket.deliver({ case: "welcome", value: { userId: options.userId, serverName: "a.example" } });
   await assert.rejects(lobby.waitConnected(), /"a.example" runs release 0.3 or earlier/);
 });
+
+test("an outdated node fails only the connection of a joined call", async () => {
+  const { call, clock, socket, sockets } = await joinCall();
+  socket.deliver({ case: "welcome", value: { userId: options.userId, serverName: "a.example" } });
+  await waitUntil("the connection's end", 5_000, () => socket.isClosed);
+  await clock.advance(second);
+  await waitUntil("a dial", 5_000, () => sockets[1]);
+  assert.equal(call.getState().phase, "reconnecting");
+  call.close();
+});
