@@ -20,6 +20,12 @@ import (
 
 func getKeyFile(dataDirectory string) string { return filepath.Join(dataDirectory, "oidc-keys.json") }
 
+// HasSavedKeys reports whether a server may have saved the keys of an OIDC provider in dataDirectory.
+func HasSavedKeys(dataDirectory string) bool {
+	_, err := os.Stat(getKeyFile(dataDirectory))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // savedKeys is the content of the file of getKeyFile.
 type savedKeys struct {
 	// Issuer and Keys are those of the first provider, as in release 0.3. OtherKeys has the others' by issuer.

@@ -164,15 +164,15 @@ func selectAccount(loaded config.Config, secrets *config.Secrets, typedID string
 	if err != nil {
 		return "", err
 	}
-	// The server may have a provider from its environment, so the rooms count even without hasProvider.
+	// Saved keys reveal a provider that only the server's environment names.
 	hasProvider := len(loaded.ListProviders()) > 0
-	if len(userIDs) > 1 {
+	if len(userIDs) > 1 && (hasProvider || auth.HasSavedKeys(loaded.DataDirectory)) {
 		for _, userID := range userIDs {
 			rooms, err := fetchLocalRooms(loaded, secrets, userID)
 			if len(rooms) > 0 {
 				return userID, nil
 			}
-			if err != nil && hasProvider {
+			if err != nil {
 				return "", fmt.Errorf("%s is a local account or the OIDC account %s, and the server cannot be asked which has rooms: %w", typedID, userIDs[1], err)
 			}
 		}

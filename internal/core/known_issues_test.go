@@ -121,3 +121,7 @@ func TestStolenKeyOfAServerThatIsDownCannotLiftABan(t *testing.T) {
 		a.expectMembership(roomID, "@troll:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
 	})
 }
+
+func TestImmediateSecondRestartHidesNoOutage(t *testing.T) {
+	verifyRestartAfterAnOutage(t, 500*time.Millisecond)
+}

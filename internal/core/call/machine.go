@@ -78,6 +78,7 @@ type Recovery interface {
 	IsLeaseProven(keepAliveAt clock.Time) bool
 	MayLackJoin(keepAliveAt, now clock.Time) bool
 	HasEntryExpired(now clock.Time, absence roster.Absence) bool
+	IsReturnedRenewalValid(now clock.Time) bool
 	GetGraceStartTime() clock.Time
 	GetGraceEndTime() clock.Time
 	GetHoldEndTime() clock.Time

@@ -36,6 +36,8 @@ type membership struct {
 	isRemovalProvisional bool
 	// isUnresumed is set while the disk may have lost the membership's leave (resume.go).
 	isUnresumed bool
+	// wasStoredAsAbsent is set if the device had not resumed by the last commit of the previous run.
+	wasStoredAsAbsent bool
 	// isAwaitingLogStatus is set while the membership is in Machine.awaitingLogStatus.
 	isAwaitingLogStatus bool
 	// keepAliveAt is the latest keep-alive on any connection.
@@ -75,7 +77,7 @@ func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
 	if entry.ID != m.committedID {
 		record := m.host.FindJoinRecord(entry.ID)
 		added.restoreRecord(record)
-		added.loadedHeadIDs = record.GetObservedHeads()
+		added.loadedHeadIDs, added.wasStoredAsAbsent = record.GetObservedHeads(), added.usedGrace != 0
 	}
 	if added.isUnresumed && added.firstJoin != nil && added.usedGrace == 0 {
 		added.loadedHeadIDs, r.hasLoadedHeads = r.state.GetGraph().ListHeadIDs(), true
@@ -163,8 +165,21 @@ func (m *Machine) endMembership(ended *membership, reason pb.LeaveReason) {
 // newServerLeave returns a leave that the device of ended has not requested.
 func newServerLeave(m *Machine, ended *membership, reason pb.LeaveReason) *pb.Event {
 	leave := newLeaveEvent(ended.entry.UserID, ended.entry.Content.DeviceId, ended.entry.Content.PublicKey, reason)
-	leave.GetCallLeave().FollowsOutage = ended.isUnresumed && ended.keepAliveAt == 0 && m.host.MayFollowOutage(limits.LeaseDelay)
+	leave.GetCallLeave().FollowsOutage = mayFollowOutage(m, ended)
 	return leave
+}
+
+// mayFollowOutage reports whether the last known time at which member had a running lease is limits.EntryTTL ago.
+// Keep-alives are not stored, so for an earlier run that time is its last full renewal or its last commit.
+func mayFollowOutage(m *Machine, member *membership) bool {
+	switch {
+	case member.keepAliveAt != 0:
+		return m.now.Sub(member.keepAliveAt) >= limits.EntryTTL
+	case member.isNew, m.recovery.IsReturnedRenewalValid(m.now):
+		return false
+	default:
+		return member.wasStoredAsAbsent || m.host.MayFollowOutage(limits.EntryTTL)
+	}
 }
 
 func (m *Machine) expireMembership(expired *membership) {

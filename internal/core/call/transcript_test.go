@@ -69,6 +69,7 @@ func (*transcript) HasDecidedMemberships() bool                     { return tru
 func (*transcript) MayRecoverLostEvents(clock.Time) bool            { return false }
 func (*transcript) MayLackJoin(_, _ clock.Time) bool                { return false }
 func (*transcript) IsLeaseProven(clock.Time) bool                   { return true }
+func (*transcript) IsReturnedRenewalValid(clock.Time) bool          { return false }
 func (*transcript) HasEntryExpired(clock.Time, roster.Absence) bool { return false }
 func (*transcript) GetGraceStartTime() clock.Time                   { return 0 }
 func (*transcript) GetGraceEndTime() clock.Time                     { return 0 }

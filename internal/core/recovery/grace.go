@@ -100,6 +100,11 @@ func (m *Machine) HasEntryExpired(now clock.Time, absence roster.Absence) bool {
 	return renewedAt != 0 && now >= renewedAt.Add(limits.EntryTTL)
 }
 
+// IsReturnedRenewalValid reports whether a peer has dated a full renewal of an earlier run whose TTL has not ended.
+func (m *Machine) IsReturnedRenewalValid(now clock.Time) bool {
+	return m.returnedAt != 0 && !m.HasEntryExpired(now, roster.Unresumed)
+}
+
 // getResumeDeadline returns when devices have had duration to resume, in a wait that began at startedAt. Nodes accept resumes
 // while they have no leader, so duration counts from the return of their majority, like the allowance of the promises.
 func (m *Machine) getResumeDeadline(startedAt clock.Time, duration time.Duration) clock.Time {

@@ -114,7 +114,7 @@ func (h CallHost) GetGapEnd() elapsed.Time { return h.ElapsedClock.GetGapEnd() }
 
 // MayFollowOutage implements call.Host.
 func (h CallHost) MayFollowOutage(duration time.Duration) bool {
-	return h.ElapsedClock.MayFollowOutage(duration)
+	return h.ElapsedClock.MayFollowOutage(duration, h.Now)
 }
 func (h CallHost) GetWallTime() time.Time { return h.Clock.WallTime() }
 

@@ -86,10 +86,10 @@ func (c *Clock) MarkContinuous() { c.isContinuous.Store(true) }
 // GetGapEnd returns the first reading of the last run that may have missed time.
 func (c *Clock) GetGapEnd() Time { return c.getOrigin().gapEnd }
 
-// MayFollowOutage reports whether more than duration may have passed between the stored checkpoint and the start of the run.
-func (c *Clock) MayFollowOutage(duration time.Duration) bool {
+// MayFollowOutage reports whether more than duration may have passed between the stored checkpoint and now.
+func (c *Clock) MayFollowOutage(duration time.Duration, now clock.Time) bool {
 	start := c.getOrigin()
-	return start.gapEnd == start.reading || start.reading.Sub(c.stored.reading) > duration
+	return start.gapEnd == start.reading || c.PeekTimeAt(now).Sub(c.stored.reading) > duration
 }
 
 // NewCheckpoint returns the checkpoint to store with the readings up to now. Before the first reading it is unchanged, so that

@@ -19,4 +19,6 @@
 - [`status` and `doctor` hid a follower's failed check](status-hides-a-followers-failed-check.md)
 - [`--as` and `token` selected another account for an unescaped name](as-flag-selects-another-account.md)
 - [Attendance counted a home server's outage as presence](attendance-counts-a-server-outage.md)
+- [Attendance took a short restart for an outage, and missed three other outages](attendance-misjudges-an-outage.md)
+- [`token` waited for a paused server, and guessed the account of a stopped one](token-depends-on-the-server.md)
 - [A past attendee could not be suspended beside a member in another case](past-attendee-cannot-be-suspended.md)

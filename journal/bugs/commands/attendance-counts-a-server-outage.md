@@ -12,4 +12,6 @@ Stating the last keep-alive was rejected: keep-alives are not stored, and the la
 **Cost.** Such a row has no duration, even after a short restart of a server that had written nothing for 20 s. Release 0.4 ignores the field.
 A second, short restart before the leave is written hides the first outage.
 
+A review found more cases, and [changed the rule](attendance-misjudges-an-outage.md).
+
 **Tests.** `TestOnlyTheLeaveOfADeviceThatMissedALongOutageIsMarked` and `TestLeaveAfterAnOutageHasNoTime`.

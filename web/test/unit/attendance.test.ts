@@ -16,11 +16,11 @@ function createEntry(id: number, createdAtMs: bigint, name: string, revision = 0
   return create(HistoryEventSchema, { membershipId: Uint8Array.of(id), event });
 }
 
-function createLeave(id: number, createdAtMs: bigint, reason: LeaveReason): HistoryEvent {
+function createLeave(id: number, createdAtMs: bigint, reason: LeaveReason, followsOutage = false): HistoryEvent {
   const event = {
     ...sender,
     createdAtMs,
-    content: { case: "callLeave", value: { deviceId: "phone", reason } },
+    content: { case: "callLeave", value: { deviceId: "phone", reason, followsOutage } },
   } as const;
   return create(HistoryEventSchema, { membershipId: Uint8Array.of(id), event });
 }
@@ -49,6 +49,18 @@ test("the rows do not depend on the order of the events, and omit a cancelled jo
     ),
     { seed: 1 },
   );
+});
+
+test("a leave that follows an outage has a reason, but no time", () => {
+  const leaves = [
+    createLeave(1, 90_000n, LeaveReason.LEASE_EXPIRED, true),
+    createLeave(1, 95_000n, LeaveReason.HANG_UP),
+  ];
+  for (const ordered of [leaves, leaves.toReversed()]) {
+    assert.deepEqual(formatRows([createEntry(1, 1_000n, "Bob"), ...ordered]), [
+      "'@bob:b.test,phone,b.test,1970-01-01T00:00:01.000Z,,,lease_expired,01,Bob,guest",
+    ]);
+  }
 });
 
 test("a name stays one cell of text in a spreadsheet", () => {

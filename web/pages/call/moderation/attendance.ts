@@ -13,6 +13,8 @@ interface Stay {
   kind: string;
   joinedAtMs?: number;
   leftAtMs?: number;
+  /** Whether `leftAtMs` is only an upper bound. */
+  followsOutage?: boolean;
   leaveReason: string;
   /** False if it has only a hang-up, which is how a device cancels a join that was not admitted. */
   hasJoined: boolean;
@@ -37,6 +39,7 @@ export class Attendance {
     } else if (createdAtMs < (stay.leftAtMs ?? Infinity)) {
       // A server that was restored from an old disk may sign a second leave.
       [stay.leftAtMs, stay.leaveReason] = [createdAtMs, formatEnum(LeaveReason[content.value.reason])];
+      stay.followsOutage = content.value.followsOutage;
     }
     stay.hasJoined ||= content.case === "callEntry" || content.value.reason !== LeaveReason.HANG_UP;
     if (isDeletedByOrigin) stay.leaveReason ||= "unknown";
@@ -51,7 +54,9 @@ export class Attendance {
     const lines = [...this.#stays]
       .filter(([, stay]) => stay.hasJoined)
       .sort(([, left], [, right]) => (left.joinedAtMs ?? 0) - (right.joinedAtMs ?? 0))
-      .map(([id, { userId, deviceId, server, joinedAtMs, leftAtMs, leaveReason, name, kind }]) => {
+      .map(([id, stay]) => {
+        const { userId, deviceId, server, joinedAtMs, leaveReason, name, kind } = stay;
+        const leftAtMs = stay.followsOutage ? undefined : stay.leftAtMs;
         const duration = joinedAtMs && leftAtMs ? ((leftAtMs - joinedAtMs) / 1_000).toFixed(3) : "";
         const times = [formatTime(joinedAtMs), formatTime(leftAtMs), duration];
         return [
