@@ -126,8 +126,12 @@ func TestRedialAfterAResetPassesAHungMinorityInTime(t *testing.T) {
 				if delay := time.Since(startedAt); delay > 9*time.Second {
 					t.Errorf("the dial after the hung minority began %v after the reset, expected at most 9s", delay)
 				}
-				for range test.nodeCount - (test.nodeCount/2 + 1) {
+				for remainingCount := test.nodeCount - (test.nodeCount/2 + 1); remainingCount > 0; remainingCount-- {
 					<-sockets
+					// Only the sweep may dial sooner than limits.HandshakeSpacing, and it does so as late as it can.
+					if delay, earliest := time.Since(startedAt), sweepInterval-time.Duration(remainingCount)*sweepSpacing; delay < earliest {
+						t.Errorf("with %d nodes left, a dial began %v after the reset, expected at least %v", remainingCount, delay, earliest)
+					}
 				}
 				// Every node has a dial in progress now, as under an overload.
 				startedAt = time.Now()

@@ -135,7 +135,10 @@ func TestFullMirrorsWithDifferentPartsOfASnapshotAreRefilled(t *testing.T) {
 				time.Sleep(time.Minute)
 			}
 			f.start("c")
-			time.Sleep(time.Minute)
+			time.Sleep(10 * time.Second)
+			if compactsAgain {
+				time.Sleep(50 * time.Second) // The second compaction begins after the refill.
+			}
 			requireNoError(t, stop())
 			f.commitMirrored("a", "ban")
 			f.expectLogSize(1_200_000, "a", "b", "c")
