@@ -18,6 +18,7 @@
 | [review-of-room-version-4](review-of-room-version-4.md) | Review of room version 4, attendees and key retirement |
 | [speed-and-sfu-review](speed-and-sfu-review.md) | Review of the speed work, the SFU gateway and sealed messages |
 | [move-and-lanes-review](move-and-lanes-review.md) | Review of the vector X25519, the move off a leader and the takeover under load |
+| [operator-and-dial-review](operator-and-dial-review.md) | Review of the operator's fixes, and of the SDKs' dialling, hands and messages |
 | [town-hall-review](town-hall-review.md) | A review of the stage, guests and transfers |
 | [town-hall-trial](town-hall-trial.md) | A town hall from the manual alone |
 | [restrictions-review](restrictions-review.md) | A review of durable bans and silences, the unsaved answer, and the tests that they changed |
