@@ -1927,8 +1927,8 @@ type CallLeave struct {
 	DeviceId  string                 `protobuf:"bytes,1,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	Reason    LeaveReason            `protobuf:"varint,3,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
-	// The server may have been down for over 20 s, and the device has not resumed since. So created_at_ms is only an
-	// upper bound of the end of the stay.
+	// An outage or a pause of the server may have kept it from hearing the device for the last 35 s. So created_at_ms is
+	// only an upper bound of the end of the stay.
 	FollowsOutage bool `protobuf:"varint,170,opt,name=follows_outage,json=followsOutage,proto3" json:"follows_outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

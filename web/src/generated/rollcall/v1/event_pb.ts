@@ -835,8 +835,8 @@ export type CallLeave = Message<"rollcall.v1.CallLeave"> & {
   reason: LeaveReason;
 
   /**
-   * The server may have been down for over 20 s, and the device has not resumed since. So created_at_ms is only an
-   * upper bound of the end of the stay.
+   * An outage or a pause of the server may have kept it from hearing the device for the last 35 s. So created_at_ms is
+   * only an upper bound of the end of the stay.
    *
    * @generated from field: bool follows_outage = 170;
    */
