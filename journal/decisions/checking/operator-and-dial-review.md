@@ -19,8 +19,10 @@ A model that wrote none of these changes read them, and ran them as separate pro
 | Three erasures of a log of 2 MiB, with both mirrors down and the owner restarted | All completed after the mirrors' return |
 | The same with quotas of 3 MiB, while mirrors and owner are killed. Once with mirrors of 0.4 | All completed, and mirroring continued |
 | The reproductions of pins, summaries, messages, a follower's checks, past attendees, a compaction on a full disk, erasures on nodes, and a paused node | All 8 passed |
+| The reproductions of a power loss after a move, `node remove`, a voter without space, and both cases of full mirrors | All 5 passed |
+| A join of a call of 600 at 0.3 Mbit/s, whose downlink stalls for 0 to 7 s during the snapshot. Both SDKs | The same dials as in 0.4, and times within 0.1 s |
 
-The syncs of copied files, the marker's pointer, the purge of deep trees, `node remove` and a voter without space were only read.
+The marker's pointer and the purge of deep trees were only read.
 
 ## Changed tests
 
@@ -38,4 +40,3 @@ and both leaves, and the ban's leave had the reason `removed_from_room`. The pro
 
 - While one mirror needs a refill and the other refuses the whole log or stays down, no compaction runs, not even one that would make the log fit. The health check names the remedy.
 - `HasStay` reads 256 events, so a past attendee in lower case can be unknown beside a very active user whose ID differs only in case.
-- A stalled TypeScript connection ignores fragments, so on a thin link a stall during a large snapshot may restart its transfer.
