@@ -216,6 +216,7 @@ func TestEndOfASilentConnectionDelaysNoDial(t *testing.T) {
 
 func TestOldServerIsRefusedByName(t *testing.T) {
 	call := newOfflineCall(t)
+	call.membership.hasSnapshot = false // It is a first join.
 	_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: &pb.Welcome{UserId: "@own:a.test", ServerName: "a.test", HasCrossOriginHealthCheck: true}}})
 	_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: call.request.id, Result: &pb.Reply_Receipt{Receipt: &pb.Receipt{}}}}})
 	if err := call.GetState().Err; err == nil || !strings.Contains(err.Error(), `"a.test" runs release 0.3 or earlier`) {
@@ -225,7 +226,6 @@ func TestOldServerIsRefusedByName(t *testing.T) {
 
 func TestOutdatedNodeFailsOnlyTheConnectionOfAJoinedCall(t *testing.T) {
 	call := newOfflineCall(t)
-	call.membership.hasSnapshot = true
 	err := deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_Welcome{Welcome: &pb.Welcome{UserId: "@own:a.test", ServerName: "a.test"}}})
 	if err == nil || call.leave != nil || call.endErr != nil {
 		t.Errorf("the connection has the error %v, the call %v and the leave %v; expected only the first", err, call.endErr, call.leave)
