@@ -73,6 +73,7 @@ func (from *sender) applyInput(input inbound.Input) error {
 	}
 	switch body := input.Body.(type) {
 	case *pb.ReplicationMessage_Renewal:
+		from.ServedAt = from.engine.loop.Now
 		return from.handleRenewal(body.Renewal, replication.FullRenewal, input)
 	case *pb.ReplicationMessage_PartialRenewal:
 		return from.handleRenewal(body.PartialRenewal, replication.PartialRenewal, input)
@@ -92,6 +93,7 @@ func (from *sender) applyInput(input inbound.Input) error {
 	case *pb.ReplicationMessage_RoomListPage:
 		from.engine.resync.HandlePage(from.Peer, body.RoomListPage)
 	case *pb.ReplicationMessage_RosterReport:
+		from.ServedAt = from.engine.loop.Now
 		from.engine.requestHooks.HandleRosterReport(from.Name, body.RosterReport)
 	case *pb.ReplicationMessage_ErasureRequest:
 		from.engine.erasures.HandleRequest(from.Peer, body.ErasureRequest)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -109,4 +110,152 @@ func TestInvalidValueRepeatsNoUnsavedSetting(t *testing.T) {
 			f.Errorf("the invalid value returned %v, expected INVALID_ARGUMENT", err)
 		}
 	})
+}
+
+// In the following tests, the moderator's server cannot see that change.
+
+func TestUnsavedRestrictionIsWrittenAgainIfAPeerMayHaveLiftedIt(t *testing.T) {
+	for _, name := range []string{"kick", "ban", "lock"} {
+		for _, cutDuration := range []time.Duration{time.Second, time.Minute} {
+			t.Run(fmt.Sprint(name, "/", cutDuration), func(t *testing.T) {
+				simulateRoom(t, 3, func(base *fixture) {
+					f := newRestrictionFixture(base)
+					clerk := f.addModerator(serverB, "clerk").Rooms
+					restrict := func() error { return restrictions[name](f.Context(), f) }
+					f.sendUnsaved(restrict)
+					f.cutServer(serverB)
+					switch name {
+					case "kick":
+						f.requireNoError(getError(clerk.InviteUser(f.Context(), &pb.InviteUserRequest{RoomId: f.roomID, UserId: f.targetID})))
+					case "ban":
+						f.requireNoError(getError(clerk.UnbanUser(f.Context(), &pb.UnbanUserRequest{RoomId: f.roomID, UserId: f.targetID})))
+					case "lock":
+						f.requireNoError(getError(clerk.SetJoinRule(f.Context(), &pb.SetJoinRuleRequest{RoomId: f.roomID, JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC})))
+					}
+					time.Sleep(cutDuration)
+					f.requireNoError(f.verifyUnsaved(restrict(), serverB))
+					if receipt := client.FindUnsavedReceipt(restrict()); receipt == nil || len(receipt.EventId) > 0 {
+						f.Errorf("the third request has the unsaved receipt %v, expected one without an event", receipt)
+					}
+					f.Network.HealAll()
+					time.Sleep(limits.ConvergenceTimeout)
+					room, err := clerk.GetRoom(f.Context(), &pb.GetRoomRequest{RoomId: f.roomID})
+					f.requireNoError(err)
+					actual := pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED
+					for _, member := range room.Members {
+						if member.UserId == f.targetID {
+							actual = member.Membership
+						}
+					}
+					if !map[string]bool{
+						"kick": actual == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "ban": actual == pb.RoomMembership_ROOM_MEMBERSHIP_BAN,
+						"lock": room.JoinRule == pb.JoinRule_JOIN_RULE_INVITE,
+					}[name] {
+						f.Errorf("the target has %v and the room has %v, expected the %s to be in force", actual, room.JoinRule, name)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestUnsavedRemovalEndsAnUnseenAdmission(t *testing.T) {
+	for _, endsCall := range []bool{false, true} {
+		for _, variant := range []string{"down", "cut", "healed cut", "cut before the write", "direct"} {
+			t.Run(fmt.Sprintf("endsCall=%t/%s", endsCall, variant), func(t *testing.T) {
+				// With five servers, serverA keeps a write quorum without serverB.
+				simulateRoom(t, 5, func(base *fixture) {
+					f := newRestrictionFixture(base)
+					clerk := f.addModerator(serverB, "clerk")
+					guest, visit := f.addGuest(f.createLink(serverB, clerk, &pb.CreateGuestLinkRequest{}), "guest")
+					remove := func() error {
+						if endsCall {
+							return getError(f.plain.Rooms.EndCall(f.Context(), &pb.EndCallRequest{RoomId: f.roomID}))
+						}
+						return getError(f.plain.Rooms.RemoveFromCall(f.Context(), &pb.RemoveFromCallRequest{RoomId: f.roomID, UserId: guest.id}))
+					}
+					if variant == "cut before the write" {
+						visit.hangUp()
+						f.cutServer(serverB)
+						time.Sleep(time.Second)
+					}
+					mirrors := f.Servers[serverC : serverC+2]
+					for _, mirror := range mirrors {
+						mirror.Crash()
+					}
+					if err := remove(); client.FindUnsavedReceipt(err) == nil {
+						f.Fatalf("the first request returned %v, expected an unsaved answer", err)
+					}
+					for _, mirror := range mirrors {
+						f.requireNoError(mirror.Start())
+					}
+					time.Sleep(limits.ConvergenceTimeout)
+					switch variant {
+					case "down":
+						f.Servers[serverA].Crash()
+					case "cut", "healed cut":
+						f.cutServer(serverB)
+					}
+					time.Sleep(limits.ConvergenceTimeout)
+					switch variant {
+					case "direct":
+						f.changeSetting("guest_rule", "direct")
+						time.Sleep(time.Second)
+						guest.knock()
+						time.Sleep(time.Second)
+						f.changeSetting("guest_rule", "knock")
+					case "cut before the write": // The guest still has its first admission.
+					default:
+						f.admit(clerk, guest.knock())
+					}
+					time.Sleep(time.Second)
+					switch variant {
+					case "down":
+						f.requireNoError(f.Servers[serverA].Start())
+					case "healed cut":
+						f.Network.HealAll()
+					}
+					time.Sleep(limits.ConvergenceTimeout)
+					f.requireNoError(remove())
+					f.Network.HealAll()
+					time.Sleep(limits.ConvergenceTimeout)
+					guest.requireRefusedJoin(pb.DenialCause_DENIAL_CAUSE_MUST_KNOCK)
+				})
+			})
+		}
+	}
+}
+
+func TestRepetitionWritesNothingInARoomOfSeveralServers(t *testing.T) {
+	for _, name := range []string{"ban", "kick", "lock", "removal", "end of the call", "silence", "send_level"} {
+		for _, isCut := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isCut=%t", name, isCut), func(t *testing.T) {
+				simulateRoom(t, 3, func(base *fixture) {
+					f := newRestrictionFixture(base)
+					f.addModerator(serverB, "clerk")
+					f.addModerator(serverC, "deputy")
+					if isCut {
+						f.cutServer(serverA)
+					} else {
+						f.Servers[serverC].Crash()
+					}
+					time.Sleep(time.Second)
+					var restricted []string
+					for index := range 10 {
+						if err := restrictions[name](f.Context(), f); client.FindUnsavedReceipt(err) == nil {
+							f.Fatalf("request %d returned %v, expected an unsaved answer", index, err)
+						}
+						if time.Sleep(time.Second); index == 0 {
+							restricted = f.readState()
+						}
+					}
+					if f.Network.HealAll(); !isCut {
+						f.requireNoError(f.Servers[serverC].Start())
+					}
+					f.waitUntil(30*time.Second, func() error { return restrictions[name](f.Context(), f) })
+					f.requireState("after the success", restricted)
+				})
+			})
+		}
+	}
 }

@@ -23,6 +23,9 @@ type Peer struct {
 	ProtocolVersion *uint32
 	// AcknowledgesKeys is that of ServerRenewal.
 	AcknowledgesKeys bool
+	// ServedAt is the arrival of the peer's last renewal or roster report on a link of this run, or zero. PreviousLinkServedAt is its value at
+	// the start of the latest link.
+	ServedAt, PreviousLinkServedAt clock.Time
 	// incarnation is from the last renewal, and renewedIncarnation and logIndex are from the last full one.
 	incarnation, renewedIncarnation event.Incarnation
 	logIndex                        uint64
@@ -136,6 +139,7 @@ func (m *Machine) chargeWork(p *Peer, eventCount int) {
 func (m *Machine) HandleLinkUp(p *Peer) {
 	p.isLinked, p.linkedAt, p.renewalSentAt, p.signedRenewalSentAt = true, m.now, 0, 0
 	p.linkEpoch++
+	p.PreviousLinkServedAt = p.ServedAt
 	// A peer renews only while it shares a loaded room. Without an entry, an old renewal would make its other calls seem expired.
 	if p.HasEntries() {
 		m.returnRenewal(p)

@@ -3,8 +3,10 @@ package requests
 import (
 	"crypto/sha256"
 
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/writeepoch"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // A removal also ends admissions, which only their users' servers store. Each follows a knock that the moderators' servers list, so a
@@ -29,4 +31,13 @@ func (q *GuestRequests) storeKnockChange(roomID string, waiting *waitingRoom) {
 func (q *GuestRequests) hasKnockChangeSince(roomID string, since elapsed.Time) bool {
 	q.storeKnockChange(roomID, q.waitingRooms[roomID])
 	return elapsed.Time(q.service.rooms.Accounts.ReadWriteValue(computeKnockChangeDigest(roomID))) >= since
+}
+
+// admitDirectly is rooms.Admissions.AdmitDirectly, and counts as a change of the knocks.
+func (q *GuestRequests) admitDirectly(r *rooms.Room, userID string, link *pb.GuestLinkRecord) bool {
+	isAdmitted := r.Admissions.AdmitDirectly(userID, link)
+	if isAdmitted {
+		q.ensureWaitingRoom(r.ID).MarkOwnChange()
+	}
+	return isAdmitted
 }

@@ -157,7 +157,7 @@ func (q *GuestRequests) placeKnock(roomID string, r *rooms.Room, knock *pb.Knock
 	placed := &pb.Knock{UserId: knock.UserId, Name: knock.Name, Kind: knock.Kind, KnockedAtMs: table.Clock.WallTime().UnixMilli()}
 	if r != nil {
 		if link := r.Admissions.FindLink(knock.UserId); link != nil {
-			if placed.LockId = link.LockId; r.Admissions.AdmitDirectly(knock.UserId, link) {
+			if placed.LockId = link.LockId; q.admitDirectly(r, knock.UserId, link) {
 				return nil, nil
 			}
 		}

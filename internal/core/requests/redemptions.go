@@ -94,7 +94,7 @@ func (r *redemption) countUse() error {
 	}
 	link.UseCount++
 	table.GuestRecords.CommitLink(link)
-	room.Admissions.AdmitDirectly(r.userID, link)
+	r.admitDirectly(room.Room, r.userID, link)
 	r.roomName, r.isCounted = room.GetState().GetName(), true
 	return nil
 }

@@ -39,7 +39,7 @@ func (r *Room) resolveAnyUser(typedID string) *pb.ModerationResult {
 // newRoomRestriction returns a restriction whose findEffect runs once the room allows operation. A repetition needs no
 // authority, since its write had it.
 func (s *Service) newRoomRestriction(roomID string, operation roomsync.Operation, key []any, findEffect func(*Room, elapsed.Time) *effect) restriction {
-	return restriction{key: append(key, roomID), findEffect: func(writtenAt elapsed.Time) (*effect, error) {
+	return restriction{key: append(key, roomID), roomID: roomID, findEffect: func(writtenAt elapsed.Time) (*effect, error) {
 		r, err := s.findRoom(roomID)
 		if r == nil {
 			return nil, err

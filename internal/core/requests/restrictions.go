@@ -3,6 +3,7 @@ package requests
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,7 +16,8 @@ import (
 // A restriction takes effect at once, but succeeds only when a write quorum of mirrors has it (P1). This file decides its
 // answer, and restriction_kinds.go lists the restrictions.
 //
-// A restriction is pending from its write to its first success. The same request is a repetition while that write is pending and still in force.
+// A restriction is pending from its write to its first success. The same request is a repetition while that write is pending, and this server knows
+// that it has nothing left to change: findEffect tests this server's state, and restriction_peers.go whether that state may be incomplete.
 // It commits nothing, and waits for the whole log, which has the write. After a success the request writes again, because the state
 // alone does not show a concurrent unban or join. See journal/decisions/failures/unsaved-restrictions.md.
 
@@ -27,6 +29,8 @@ const maxRepetitionAge = time.Hour
 type restriction struct {
 	// key has the kind of the request, its caller and its arguments.
 	key []any
+	// roomID is empty unless other servers can change what the request affects.
+	roomID string
 	// isTightening is nil for a request that is a restriction in any state.
 	isTightening func() bool
 	// findEffect returns nil unless the request, which was written at writtenAt, has nothing left to change. Its error is a busy one.
@@ -57,7 +61,14 @@ func (s *Service) commitRequest(ctx context.Context, change func() (*event.Event
 		return s.host.Write(ctx, func(finish func(*event.Event, error)) { finish(change()) })
 	}
 	w := restrictionWrite{restriction: restricted, service: s, digest: sha256.Sum256(fmt.Appendf(nil, "restriction %#v", restricted.key))}
-	receipt, missingMirrors, err := s.host.WriteToQuorum(ctx, func(finish func(*event.Event, error)) { finish(w.execute(change)) })
+	start := func(finish func(*event.Event, error)) { finish(w.execute(change)) }
+	receipt, missingMirrors, err := s.host.WriteToQuorum(ctx, start)
+	for errors.Is(err, errAwaitsReports) {
+		if err := s.finishRosterQueries(context.WithoutCancel(ctx), w.query); err != nil {
+			return nil, err
+		}
+		receipt, missingMirrors, err = s.host.WriteToQuorum(ctx, start)
+	}
 	if err != nil || w.state == 0 {
 		return receipt, err
 	}
@@ -80,13 +91,15 @@ type restrictionWrite struct {
 	state restrictionState
 	// repeated is set for a repetition.
 	repeated *effect
+	// query is the last one of isRoomCurrent, or nil.
+	query *rosterQuery
 }
 
 func (w *restrictionWrite) execute(change func() (*event.Event, error)) (committed *event.Event, err error) {
 	table := w.service.rooms
 	previous := restrictionState(table.Accounts.ReadWriteValue(w.digest))
 	if writtenAt := elapsed.Time(previous / 2); previous.isPending() && table.GetElapsedTime() < writtenAt.Add(maxRepetitionAge) {
-		if w.repeated, err = w.findEffect(writtenAt); w.repeated != nil || err != nil {
+		if w.repeated, err = w.findRepeatedEffect(writtenAt); w.repeated != nil || err != nil {
 			w.state = previous
 			return nil, err
 		}
@@ -98,4 +111,16 @@ func (w *restrictionWrite) execute(change func() (*event.Event, error)) (committ
 		table.Accounts.RaiseWriteValue(w.digest, uint64(w.state))
 	}
 	return committed, err
+}
+
+// findRepeatedEffect returns nil unless the request repeats the write at writtenAt.
+func (w *restrictionWrite) findRepeatedEffect(writtenAt elapsed.Time) (*effect, error) {
+	found, err := w.findEffect(writtenAt)
+	if found == nil || w.roomID == "" {
+		return found, err
+	}
+	if isCurrent, err := w.isRoomCurrent(writtenAt); !isCurrent {
+		return nil, err
+	}
+	return found, nil
 }
