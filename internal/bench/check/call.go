@@ -261,19 +261,25 @@ func (c *Call) addMembership(m *membership) {
 }
 
 // mayHaveLostBan reports whether m has no leave, and its ban may have been lost with every disk
-// that had it, so that server can show m again. A ban that has succeeded is lost only with its write quorum. It needs c.mutex.
-func (c *Call) mayHaveLostBan(m *membership, server int, now time.Duration) bool {
+// that had it, so that server could add m again at addedAt. A ban that has succeeded is lost only with its write quorum. It needs c.mutex.
+func (c *Call) mayHaveLostBan(m *membership, server int, addedAt, now time.Duration) bool {
 	banned := c.getUser(m.device.userID)
 	loss, isFound := c.timeline.findDiskLoss(c.options.CreatorServer, banned.banRequestedAt)
 	if !isFound || loss.start >= now || m.leftAt.load() <= now {
+		return false
+	}
+	if ownLoss, isFound := c.timeline.findDiskLoss(server, banned.banRequestedAt); !isFound || ownLoss.start >= now {
 		return false
 	}
 	hasKeptBan := func(server *roomServer) bool {
 		view := m.getView(server.slot)
 		return view.isDropped && len(c.timeline.listDiskLosses(server.number, view.changedAt, now)) == 0
 	}
-	// A repetition after the loss writes the ban again, which then has to reach server.
-	hasSavedBan := banned.banSavedAt < now-catchUpAllowance && c.timeline.getPath(c.options.CreatorServer, server).settled.contains(now)
+	// A repetition after the loss writes the ban again, which binds its own server at once, and a settled one within P1's limit.
+	hasSavedBan := banned.banSavedAt < addedAt
+	if server != c.options.CreatorServer {
+		hasSavedBan = banned.banSavedAt < addedAt-replicationLimit && c.timeline.getPath(c.options.CreatorServer, server).settled.contains(addedAt)
+	}
 	wasUnsaved := loss.start < banned.banSavedAt && !hasSavedBan && (banned.lastBan.copyCount == 0 || loss.start < banned.lastBan.at)
 	return wasUnsaved || c.mayHaveLostEveryBanCopy(banned, now) && !slices.ContainsFunc(c.servers, hasKeptBan)
 }

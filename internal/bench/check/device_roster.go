@@ -65,7 +65,7 @@ func (d *Device) addToRoster(now time.Duration, m *membership) {
 	d.counters.rosterChecks.Add(1)
 	if d.roster.dropped.contains(m.index) {
 		d.call.mutex.Lock()
-		if d.call.mayHaveLostBan(m, own.home, now) {
+		if d.call.mayHaveLostBan(m, own.home, now-ghostLimit, now) { // The frame may have taken that long.
 			d.roster.dropped.remove(m.index)
 		} else {
 			d.call.violations.add(RuleMemberReturned, now, m, "%v added %v again after its leave", own, m)

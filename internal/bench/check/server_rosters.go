@@ -125,7 +125,7 @@ func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *memb
 	leftAt, path := m.leftAt.load(), c.timeline.getPath(m.home, server.number)
 	view := m.getView(server.slot)
 	if loss, isFound := c.timeline.findDiskLoss(server.number, view.changedAt); isFound && loss.start < now &&
-		(c.mayHaveLostBan(m, server.number, now) || c.mayHaveLostLeave(m, now) && c.isSecondHand(m, server, now)) {
+		(c.mayHaveLostBan(m, server.number, now-delay, now) || c.mayHaveLostLeave(m, now) && c.isSecondHand(m, server, now)) {
 		view.isDropped = false
 	}
 	switch {
