@@ -152,11 +152,16 @@ func (w *WaitingRoom) WakeKnockers() {
 }
 
 func (w *WaitingRoom) recordOwnChange(held *ownKnock, delta int) {
-	userID := held.knock.UserId
 	w.sponsorCounts.add(held.sponsorID, delta)
 	w.counts.add(held.sponsorID, delta)
 	w.counts.add("", delta)
-	w.MarkOwnChange()
+	w.MarkOwnChange(held.knock.UserId)
+}
+
+// MarkOwnChange reports the local user userID in the next updates, as removed unless it has a knock.
+func (w *WaitingRoom) MarkOwnChange(userID string) {
+	w.hasOwnChange = true
+	w.MarkChanged()
 	for _, to := range w.recipients {
 		if to.sequence != 0 && !to.isQueued[userID] {
 			to.queue, to.isQueued[userID] = append(to.queue, userID), true
@@ -210,12 +215,6 @@ func (w *WaitingRoom) Expire(now clock.Time) {
 
 // HasOwnKnocks reports whether a local user waits.
 func (w *WaitingRoom) HasOwnKnocks() bool { return len(w.own) > 0 }
-
-// MarkOwnChange also stands for a knock that is admitted without waiting.
-func (w *WaitingRoom) MarkOwnChange() {
-	w.hasOwnChange = true
-	w.MarkChanged()
-}
 
 // TakeOwnChange reports whether a local knock has begun or ended since the previous call.
 func (w *WaitingRoom) TakeOwnChange() (hasChanged bool) {

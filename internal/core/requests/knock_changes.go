@@ -37,7 +37,7 @@ func (q *GuestRequests) hasKnockChangeSince(roomID string, since elapsed.Time) b
 func (q *GuestRequests) admitDirectly(r *rooms.Room, userID string, link *pb.GuestLinkRecord) bool {
 	isAdmitted := r.Admissions.AdmitDirectly(userID, link)
 	if isAdmitted {
-		q.ensureWaitingRoom(r.ID).MarkOwnChange()
+		q.ensureWaitingRoom(r.ID).MarkOwnChange(userID)
 	}
 	return isAdmitted
 }

@@ -36,6 +36,7 @@
 - [A lost kick was not repeated if an invite had followed it](lost-kick-not-repeated-before-invite.md)
 - [An update that returned after a disk loss undid a later one](lost-update-undoes-a-later-one.md)
 - [A new restriction was taken for a repetition, and succeeded without an effect](new-restriction-taken-for-a-repetition.md)
+- [A repeated restriction missed what another server had changed behind a cut](repetition-misses-an-unseen-change.md)
 - [A restart repeated an old kick, and ejected a member who had been invited back](old-kick-repeated-after-invite.md)
 - [An interrupted fetch admitted another server's banned user](partial-fetch-admits-a-banned-guest.md)
 - [A server of release 0.4 that entered a call never listed an unbanned guest](previous-release-hides-an-unbanned-guest.md)

@@ -17,6 +17,6 @@
 
 **Cost.** A server with a moderator writes one value in each tick in which a room's knocks change.
 
-**What remains.** The server cannot see a knock while it is down or cut off, nor a direct admission whose guest has not joined. A repetition leaves those admissions.
+Changes that the server could not see were [fixed later](repetition-misses-an-unseen-change.md).
 
 **Tests.** `TestUnsavedSilenceIsWrittenAgainAfterAFloor`, `TestUnsavedRemovalIsWrittenAgainForALaterAdmission`, `TestUnsavedErasureIsWrittenAgainForALaterInvitation`, `TestInvalidValueRepeatsNoUnsavedSetting`.

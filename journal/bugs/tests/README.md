@@ -7,4 +7,5 @@
 - [Two expected-failure tests could bind the same socket](known-issue-tests-share-a-socket.md)
 - [The race detector crashed in tests on virtual time](race-detector-crashes.md)
 - [The simulation's disk faults missed recycled write-ahead logs](simulated-faults-missed-recycled-logs.md)
+- [The checker excused a return after a ban had succeeded](return-after-a-saved-ban.md)
 - [Review of the tests that changed since version 0.2](test-review.md)

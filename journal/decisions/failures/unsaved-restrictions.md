@@ -28,6 +28,18 @@ The first design kept the value until a success. A model that reviewed it noted 
 
 A device whose lease has fired has no entry, and rejoins by itself. So a removal is also written again if any device of the call has left since, as far as the room has seen since its load. A review found [further cases](../../bugs/moderation/new-restriction-taken-for-a-repetition.md).
 
+### Changes on other servers
+
+"Nothing left to change" was first judged by this server's state alone, which [a cut hides from it](../../bugs/moderation/repetition-misses-an-unseen-change.md). Only a server that has the first write can lift it: any other
+is concurrent with that write, and loses to it as it would to a second. So each server that has renewed since the write must have kept one link, and must answer a roster query.
+
+| Option | Rejected on paper because |
+| --- | --- |
+| Write again after any event of the room | It misses the changes behind the cut, and two pending bans would rewrite each other for ever. |
+| Write again while any server of the room is unreachable | Every retry of an outage would write. |
+| Write again if a link has gone down since the write | A cut that precedes the write is noticed after it, so the commonest unsaved ban would be written twice. |
+| Rely on the links' states, without a query | The kick that showed the bug came 1.7 s into the cut, when the link still counted as up. |
+
 A level or setting that equals the present one counts as a restriction, since the server cannot tell whether another moderator's tightening to it is saved.
 
 ## Links with `max_uses`
