@@ -1,6 +1,6 @@
-# Runs against release 0.3 and the baseline
+# Runs against earlier releases
 
-The question was whether this release is slower than its predecessors. Every run is listed. They ran on a separate, otherwise idle machine of 32 cores (AMD EPYC), which is virtual and shares its host.
+The question was whether a release is slower than its predecessors. Every run is listed. They ran on a separate, otherwise idle machine of 32 cores (AMD EPYC), which is virtual and shares its host.
 
 ## Storms: candidate f5d95ad3, release 0.3 (5db3917), baseline 5553f36
 
@@ -57,3 +57,15 @@ Neither scenario shows a difference beyond the spread of its runs. `one-server` 
 In the first pair of `late-media`, the frame lag was a fifth of the join p99 that the runs printed (408 and 418 ms).
 
 **What failed.** `moderated-hall` ran beside them on 14 cores, and has **no figure** and no verdict. My script's timeout of 200 s ended it after about 100 of its 165 s, since I had not allowed for its set-up. It was not repeated.
+
+## `one-server`: commit 12ec1685 and release 0.4
+
+The two versions ran in turns on an otherwise idle virtual machine of 32 cores. No run had a violation.
+
+| Figure | 12ec1685 | Release 0.4 |
+| --- | --- | --- |
+| Join to decrypt, p50 ms | 6.1, 8.6, 20.7 | 6.2, 6.0, 19.7 |
+| p99 ms | 30.6, 36.1, 87.6 | 30.2, 28.9, 71.2 |
+| The CPUs' wait for their host, s | 0.03, 37, 122 | 0.06, 4.6, 115 |
+
+Only the first pair compares equal conditions, and its figures differ by under 2%. In the other two, 12ec1685 was slower, but its CPUs also waited longer, so they cannot separate the code from the host.
