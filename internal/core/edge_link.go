@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -16,6 +17,8 @@ type EdgeLink struct {
 	send   func(*pb.CoreBatch)
 	edge   *call.Edge
 	joins  joinPrefetcher
+	// takeKeepAlives is nil, or the argument of SetKeepAliveSource.
+	takeKeepAlives atomic.Pointer[func() *pb.EdgeBatch]
 }
 
 // AttachEdge starts the streams to an edge. digests may be nil. send must not block or change the batch, and must be safe for concurrent use.
@@ -44,7 +47,11 @@ func (l *EdgeLink) Close() {
 	})
 }
 
-// ApplyBatch applies the edge's next batch, and keeps parts of it. convertTime returns a lower bound, on the
+// SetKeepAliveSource lets keep-alives pass the requests of a long batch (P6). ApplyBatch calls take, which removes and returns those
+// that wait for the next batch, or nil. Their times must be on the batches' clock.
+func (l *EdgeLink) SetKeepAliveSource(take func() *pb.EdgeBatch) { l.takeKeepAlives.Store(&take) }
+
+// ApplyBatch applies the edge's next batch, and takes ownership of it. convertTime returns a lower bound, on the
 // engine's clock, of a time on the edge's. It fails if the engine has stopped or the batch is malformed.
 func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) error {
 	e := l.engine
@@ -52,11 +59,16 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 		return fmt.Errorf("edge batch: %d keep-alive sessions, but %d times", sessionCount, timeCount)
 	}
 	needsCommit := slices.ContainsFunc(batch.Inputs, func(input *pb.SessionInput) bool { return input.GetClose() == nil })
+	taskCount := 0
 	for part := range l.joins.prefetchParts(e, batch.Inputs) {
 		var decided []joinPin
 		chunk := part.inputs
 		for start := 0; start <= len(chunk); {
+			taskCount++
 			runCount, _, err := e.submitGroup(task{lane: edgeLane, needsCommit: needsCommit}, len(chunk)+1-start, func(index int) error {
+				if index == 0 && taskCount > 1 {
+					l.applyWaitingKeepAlives(batch, convertTime)
+				}
 				e.calls.ObserveInputDelay(l.edge, convertTime(clock.Time(batch.CreatedAtUs)))
 				if index += start; index < len(chunk) {
 					l.handleInput(chunk[index], convertTime(clock.Time(chunk[index].WrittenAtUs)), part)
@@ -75,6 +87,16 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 		releasePins(decided)
 	}
 	return nil
+}
+
+// applyWaitingKeepAlives applies and removes the keep-alives of batch and of the next one. It begins each task of batch but the
+// first, so a keep-alive waits for one task however many requests precede it.
+func (l *EdgeLink) applyWaitingKeepAlives(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) {
+	l.edge.ApplyKeepAlives(l.engine.calls, batch, convertTime)
+	batch.KeepAliveSessions, batch.KeepAliveTimesUs, batch.DormantKeepAlives = nil, nil, nil
+	if take := l.takeKeepAlives.Load(); take != nil {
+		l.edge.ApplyKeepAlives(l.engine.calls, (*take)(), convertTime)
+	}
 }
 
 func (l *EdgeLink) handleInput(input *pb.SessionInput, writtenAt clock.Time, part *prefetchedPart) {

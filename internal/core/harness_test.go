@@ -502,6 +502,7 @@ func (d *testDevice) leave() {
 
 func (d *testDevice) Close(error)                {}
 func (d *testDevice) IsWritable() bool           { return true }
+func (d *testDevice) SetPhase(gateway.Phase)     {}
 func (d *testDevice) ReadCounters() tcp.Counters { return tcp.Counters{} }
 
 func (d *testDevice) Write(written gateway.Frame) {

@@ -151,6 +151,7 @@ type deviceView struct {
 	reports             []*pb.DeliveryReport
 	requests            []*pb.KeyRequest
 	closeCause          error
+	phase               gateway.Phase
 	confirmedAtByOrigin map[uint32]int64
 }
 
@@ -329,6 +330,10 @@ func (c testConnection) IsWritable() bool {
 }
 
 func (testConnection) ReadCounters() tcp.Counters { return tcp.Counters{} }
+
+func (c testConnection) SetPhase(phase gateway.Phase) {
+	c.device.configure(func() { c.device.phase = phase })
+}
 
 func (c testConnection) Close(cause error) {
 	c.device.configure(func() { c.device.closeCause = cause })

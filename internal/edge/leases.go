@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type leaseReplica struct {
 
 	mutex sync.Mutex // guards the fields below
 	byID  map[event.MembershipID]*replicatedLease
+	// unlistedKeepAlives has the keep-alives of the resumes that byID lacks, as after a restart, until a core has listed every lease.
+	unlistedKeepAlives map[event.MembershipID]clock.Time
 	// timeline is the last LeaseUpdate without its leases, or nil.
 	timeline *pb.LeaseUpdate
 	// linkCount counts the links to a core.
@@ -82,11 +85,24 @@ func (l *replicatedLease) getKeepAliveTime(includesReceived bool) int64 {
 // authenticated user and device, so a resume can name no other lease. The caller must hold s.mutex.
 func (s *session) recordKeepAlive(writtenAt clock.Time) {
 	if join := s.join.GetJoin(); s.isResuming && len(join.PublicKey) == event.PublicKeySize && event.ValidateRoomID(join.RoomId) == nil {
-		s.edge.leases.findLease(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey)).recordLocalKeepAlive(writtenAt)
+		s.edge.leases.recordResumeKeepAlive(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey), writtenAt)
 	} else if own := s.outbox; own != nil {
 		own.room.mutex.Lock()
 		defer own.room.mutex.Unlock()
 		own.lease.recordLocalKeepAlive(writtenAt)
+	}
+}
+
+func (r *leaseReplica) recordResumeKeepAlive(id event.MembershipID, writtenAt clock.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if found := r.byID[id]; found != nil {
+		found.recordLocalKeepAlive(writtenAt)
+	} else if previous, isKnown := r.unlistedKeepAlives[id]; isKnown || len(r.unlistedKeepAlives) < maxPendingResumeCount {
+		if r.unlistedKeepAlives == nil {
+			r.unlistedKeepAlives = map[event.MembershipID]clock.Time{}
+		}
+		r.unlistedKeepAlives[id] = max(previous, writtenAt)
 	}
 }
 
@@ -144,6 +160,10 @@ func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isCurrent bool, conve
 		if changed == nil {
 			changed = &replicatedLease{}
 			r.byID[id] = changed
+			if writtenAt, isReceived := r.unlistedKeepAlives[id]; isReceived {
+				changed.recordLocalKeepAlive(writtenAt)
+				delete(r.unlistedKeepAlives, id)
+			}
 		}
 		changed.linkCount = r.linkCount
 		changed.keepAliveAt.Store(convert(stated.KeepAliveAtUs))
@@ -153,6 +173,7 @@ func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isCurrent bool, conve
 	}
 	if isCurrent {
 		r.finalizedAt.Store(convert(update.AsOfUs))
+		r.unlistedKeepAlives = nil
 	}
 	r.timeline = &pb.LeaseUpdate{
 		AsOfUs: r.finalizedAt.Load(), StartedAtUs: convert(update.StartedAtUs), RenewedAtUs: convert(update.RenewedAtUs),
@@ -230,7 +251,14 @@ func (e *Edge) DescribeLeases(maxAge time.Duration) *pb.LeaseUpdate {
 // DescribeKeepAlives returns the leases of the devices whose keep-alives this edge has received itself. Each node asks each other one,
 // so whole replicas would cost the square of the nodes' count.
 func (e *Edge) DescribeKeepAlives() *pb.LeaseUpdate {
-	return e.leases.describeLeases(true, func(listed *replicatedLease) bool { return listed.hasLocalKeepAlive.Load() })
+	e.leases.mutex.Lock()
+	unlisted := maps.Clone(e.leases.unlistedKeepAlives)
+	e.leases.mutex.Unlock()
+	described := cmp.Or(e.leases.describeLeases(true, func(listed *replicatedLease) bool { return listed.hasLocalKeepAlive.Load() }), &pb.LeaseUpdate{})
+	for id, writtenAt := range unlisted {
+		described.Leases = append(described.Leases, &pb.Lease{MembershipId: id[:], KeepAliveAtUs: int64(writtenAt)})
+	}
+	return described
 }
 
 // GetLeaseReplicaAge returns the time since a core made the last update of the replica.

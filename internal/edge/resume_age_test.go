@@ -16,7 +16,7 @@ func TestResumeAtANewCoreKeepsTheTimeOfTheUsersDecision(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			source := clock.NewRuntime()
 			e := New(Options{ServerName: "a.test", Clock: source, Budget: budget.New(budget.Options{Clock: source})})
-			open := &session{edge: e, number: 1}
+			open := &session{edge: e, number: 1, connection: testConnection{device: &testDevice{}}}
 			e.sessions[open.number] = open
 			e.Connect(Core{SendBatch: func(*pb.EdgeBatch) {}})
 			join := &pb.Join{AgeMs: joinAgeMs, RosterVersion: &pb.RosterVersion{}}

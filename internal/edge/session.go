@@ -244,7 +244,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		return errUndatedJoin
 	}
 	arrivedAt := s.edge.options.Clock.Now()
-	if link := s.edge.link.Load(); link != nil {
+	if link := s.edge.link.Load(); link != nil && !s.isIdleMember() {
 		link.waitForCapacity()
 	}
 	s.mutex.Lock()
@@ -259,6 +259,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 	if request.GetJoin() != nil {
 		s.join, s.joinedAt, s.joinArrivedAt, s.keepAliveAt = request, writtenAt, arrivedAt, max(s.keepAliveAt, writtenAt)
 		s.setJoining(true)
+		s.connection.SetPhase(gateway.InCall)
 		s.recordKeepAlive(writtenAt)
 		// A core that has not attached the session yet sends no Detachment.
 		if s.isReattaching && s.outbox != nil {
@@ -275,6 +276,14 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		s.sendRequest(link, request, writtenAt)
 	}
 	return nil
+}
+
+// isIdleMember reports whether s has a membership and no unanswered request. Its next request does not wait for capacity, since its
+// keep-alives would be unread meanwhile (P6).
+func (s *session) isIdleMember() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.outbox != nil && len(s.pendingRequestIDs) == 0
 }
 
 func (s *session) handleIdentityRequest(request *pb.IdentityRequest) error {
@@ -321,6 +330,10 @@ func (s *session) applyOutput(output *pb.SessionOutput) {
 func (s *session) applyReply(reply *pb.Reply) {
 	s.mutex.Lock()
 	s.pendingRequestIDs = slices.DeleteFunc(s.pendingRequestIDs, func(id uint32) bool { return id == reply.RequestId })
+	// A refused resume may have a running lease. MembershipEnded tells if it has none.
+	if s.isJoining && !s.isResuming && reply.RequestId == s.join.RequestId && reply.GetError() != nil && s.outbox == nil {
+		s.connection.SetPhase(gateway.Refused)
+	}
 	s.setJoining(s.isJoining && reply.RequestId != s.join.RequestId)
 	if !s.isJoining {
 		s.lobby.bundle = nil
@@ -375,6 +388,7 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 	}
 	s.attachedJoin, s.hasAttached, s.leadingSize = join, true, len(s.messages)
 	s.rejoinDeadline = math.MaxInt64
+	s.connection.SetPhase(gateway.InCall)
 	s.setJoining(false)
 	_ = s.releaseLobbyBundle() // The recipients of a refused bundle ask for the key.
 	s.mutex.Unlock()
@@ -393,6 +407,9 @@ func (s *session) detachOutbox() {
 		s.limitRejoin(rejoinTimeout)
 		s.outbox.room.detachSession(s, s.outbox)
 		s.outbox = nil
+	}
+	if !s.isJoining {
+		s.connection.SetPhase(gateway.Idle)
 	}
 }
 

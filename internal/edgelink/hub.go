@@ -15,6 +15,7 @@ import (
 // CoreLink is the core's end of the streams to one edge.
 type CoreLink interface {
 	ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) error
+	SetKeepAliveSource(take func() *pb.EdgeBatch)
 	Close()
 }
 
@@ -54,6 +55,7 @@ func NewHub(options Options, core Core) *Hub {
 	h.local = options.Edge.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) { _ = attached.ApplyBatch(batch, KeepTime) }, // The core reports that it has stopped.
 	})
+	attached.SetKeepAliveSource(h.local.TakeKeepAlives)
 	return h
 }
 
@@ -93,6 +95,7 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 	})
 	defer attached.Close()
 	batches := newInbox()
+	attached.SetKeepAliveSource(batches.takeKeepAlives)
 	var applier sync.WaitGroup
 	defer applier.Wait()
 	defer batches.close()

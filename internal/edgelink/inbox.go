@@ -5,6 +5,7 @@ import (
 	"maps"
 	"sync"
 
+	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -78,6 +79,14 @@ func (i *inbox) takeBatch() (batch *pb.EdgeBatch) {
 	batch, i.merged = i.merged, nil
 	i.changed.Broadcast()
 	return batch
+}
+
+// takeKeepAlives removes and returns the keep-alives of the waiting batch, or nil.
+func (i *inbox) takeKeepAlives() *pb.EdgeBatch {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.changed.Broadcast()
+	return edge.ExtractKeepAlives(i.merged)
 }
 
 func (i *inbox) close() {

@@ -5,9 +5,13 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// When the descriptors run out, the listener spares only authenticated WebSockets, of which an account has a limited
+// When the descriptors run out, the listener spares only the WebSockets in the phase InCall, of which an account has a limited
 // number, and the admin's connections. An unmarked one that waits for admission is closed at once, and the others after these delays.
 const (
 	// silentEvictionDelay runs from the accept, which a client's first bytes follow without a round trip.
@@ -18,7 +22,43 @@ const (
 	markedEvictionDelay = helloTimeout + admittedEvictionDelay
 	// requestEvictionDelay runs from a user's last API request, so the account's request rate bounds its descriptors.
 	requestEvictionDelay = 10 * time.Second
+	// idleEvictionDelay runs from the Hello or the end of a membership, and covers the round trip before a resume or a rejoin.
+	idleEvictionDelay = 3 * time.Second
+	// refusedEvictionDelay runs from the refusal of a Join, and covers its write. It is below the retry hints, since each retry restarts it.
+	refusedEvictionDelay = 100 * time.Millisecond
 )
+
+// Phase decides whether a device's connection yields its descriptor to new ones, which may be resumes (P6).
+type Phase uint8
+
+const (
+	// Idle is without a membership, as in a lobby.
+	Idle Phase = iota
+	// InCall is with a membership, a resume, or a Join that the core has yet to decide.
+	InCall
+	// Refused is after the refusal of any other Join.
+	Refused
+)
+
+// SetPhase implements Connection.
+func (c *connection) SetPhase(phase Phase) {
+	switch socket := unwrapSocket(c.socket); phase {
+	case Idle:
+		tcp.AllowEviction(socket, idleEvictionDelay, c.notifyEviction)
+	case InCall:
+		tcp.SuspendEviction(socket)
+	case Refused:
+		tcp.AllowEviction(socket, refusedEvictionDelay, c.notifyEviction)
+	}
+}
+
+// errEvicted has a retry hint, so that evicted joiners do not refill the accept queue at once. An SDK with a membership shortens it.
+var errEvicted = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 5*time.Second, "the node is at its limit of open files, and this connection has no membership")
+
+// notifyEviction uses Write, because the frame of beginClose is written by a goroutine, after the socket has closed.
+func (c *connection) notifyEviction() {
+	c.Write(Frame{Messages: encodeMessage(NewRefusal(0, c.gateway.recordRefusal(errEvicted)))})
+}
 
 type socketKey struct{}
 

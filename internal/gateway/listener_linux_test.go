@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -123,6 +124,32 @@ func TestMarkedConnectionPassesUnauthenticatedOnesThatHoldEveryDescriptor(t *tes
 	}
 }
 
+// P6: the other connections have no membership, like those of lobbies and of joiners that wait for a retry.
+func TestMarkedConnectionPassesWaitingJoinersThatHoldEveryDescriptor(t *testing.T) {
+	slow.SkipIfShort(t)
+	const connectionLimit = 3
+	for name, phases := range map[string][]Phase{"only Hello": nil, "refused": {InCall, Refused}, "left": {InCall, Idle}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := startTCPHarness(t, connectionLimit, nil)
+			var joiners []*device
+			for index := range connectionLimit {
+				joiner := h.dial(binarySubprotocol)
+				joiners = append(joiners, joiner)
+				joiner.send(newHello(h.issueToken(fmt.Sprint("joiner", index), time.Hour), "laptop"))
+				joiner.receiveMessage()
+				for _, phase := range phases {
+					h.gateway.options.Backend.(*fakeBackend).getSession("laptop").SetPhase(phase)
+				}
+			}
+			checkResponse(t, h.sendInput(formatHealthRequest(h.issueMark())))
+			if message := joiners[0].receiveMessage(); message.GetError().GetRetryAfterMs() == 0 {
+				t.Errorf("the last message of the oldest joiner = %v, expected an Error with a retry hint", message)
+			}
+		})
+	}
+}
+
 func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
 	slow.SkipIfShort(t)
 	t.Parallel()
@@ -131,6 +158,7 @@ func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
 	d, token := h.dial(binarySubprotocol), h.issueToken("alice", time.Hour)
 	d.send(newHello(token, "laptop"))
 	d.receiveMessage()
+	h.gateway.options.Backend.(*fakeBackend).getSession("laptop").SetPhase(InCall)
 	var callers []net.Conn
 	for procedure, token := range map[string]string{
 		rollcallv1connect.RoomServiceGetRoomProcedure: token, rollcallv1connect.AdminServicePublishDirectoryProcedure: h.secrets.AdminToken,

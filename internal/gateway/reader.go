@@ -298,7 +298,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	if err := r.countConnection(ctx, hello.GetDeviceId(), pipelined); err != nil {
 		return err
 	}
-	tcp.ForbidEviction(unwrapSocket(r.socket))
+	r.SetPhase(Idle)
 
 	device := &pb.SessionOpen{UserId: identity.UserID, DeviceId: hello.GetDeviceId(), Name: identity.Name, Kind: identity.Kind, EnforcesStage: hello.GetEnforcesStage()}
 	session, err := options.Backend.OpenSession(device, r.connection)

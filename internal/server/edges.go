@@ -32,6 +32,7 @@ func (s *server) connectOnlyEdge(r *run) (serve func(ctx context.Context)) {
 	local = s.edge.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) { _ = core.ApplyBatch(batch, edgelink.KeepTime) }, // Run reports that the engine has stopped.
 	})
+	core.SetKeepAliveSource(local.TakeKeepAlives)
 	return func(ctx context.Context) {
 		<-ctx.Done()
 		r.engine.Close()

@@ -27,9 +27,10 @@ func getFetchInterval(devices *edge.Edge) time.Duration {
 	return min(max(keepAliveFetchInterval, time.Duration(leases.CountLeases())*fetchIntervalPerLease), keepAliveFetchTimeout)
 }
 
-// describeKeepAlives returns nil unless this node's replica of the leases is as old as in a series of failovers.
+// describeKeepAlives returns nil while a leader replicates the leases to this node. A node without a replica answers too,
+// since the others take a missing keep-alive for silence (P6).
 func (s *server) describeKeepAlives() *pb.LeaseUpdate {
-	if !s.needsKeepAlives() {
+	if s.edge.GetLeaseReplicaAge() <= limits.MaxHandoverAge {
 		return nil
 	}
 	return s.edge.DescribeKeepAlives()

@@ -178,6 +178,7 @@ type fakeDevice struct {
 }
 
 func (d *fakeDevice) IsWritable() bool           { return true }
+func (d *fakeDevice) SetPhase(gateway.Phase)     {}
 func (d *fakeDevice) ReadCounters() tcp.Counters { return tcp.Counters{} }
 func (d *fakeDevice) Close(error)                { d.isClosed.Store(true); d.passReply(nil) }
 

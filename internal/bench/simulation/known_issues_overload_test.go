@@ -21,37 +21,6 @@ import (
 
 var omitsTrigger = flag.Bool("omit-trigger", false, "leave out the trigger of each known issue that supports it, whose test must then pass")
 
-// getJoinDuration returns duration, or zero with -omit-trigger.
-func getJoinDuration(duration time.Duration) time.Duration {
-	if *omitsTrigger {
-		return 0
-	}
-	return duration
-}
-
-// countUnjoined returns how many of devices are not in the phase Joined.
-func countUnjoined(devices []*device) int {
-	return len(slices.DeleteFunc(slices.Clone(devices), func(d *device) bool { return d.verifyResumed() == nil }))
-}
-
-// P3, P5, P6: a refused resume and a rejoin for each device need 30 s of the event loop.
-func TestRejoinStormDrainsAtTheRateOfTheEventLoop(t *testing.T) {
-	simulateRejoinStorm(t, getJoinDuration(50*time.Millisecond), func(f stormFixture) {
-		time.Sleep(time.Minute)
-		if count := countUnjoined(f.rejoiners); count > 0 {
-			f.Errorf("%d devices have not rejoined after %d requests, and the first has the error: %v", count, f.joinCount.Load(), f.rejoiners[0].GetState().Err)
-		}
-	})
-}
-
-// P6: the bystander sends a keep-alive every 4 s.
-func TestKeepAlivesPassTheJoinsOfOtherDevices(t *testing.T) {
-	simulateRejoinStorm(t, getJoinDuration(100*time.Millisecond), func(f stormFixture) {
-		time.Sleep(2 * time.Minute)
-		f.requireSameMembership(f.bystander)
-	})
-}
-
 // P8: the other two nodes are idle.
 func TestJoinerLeavesAStarvedNode(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
@@ -147,31 +116,6 @@ func TestJoinerAfterAFailoverGetsNoLeaver(t *testing.T) {
 			f.requireNoError(joiner.verifyResumed())
 			if joiner.countChanges(client.MemberAdded, leaver.id) > 0 {
 				f.Fatalf("device %s added a member over 7 s after its leave", joiner.id)
-			}
-		}
-	})
-}
-
-// P6: the device moves to the restarted node, and sends it a keep-alive every 4 s. No leader lasts until its first commit.
-func TestLiveDeviceOfARestartedNodeStaysListedWhileNothingCommits(t *testing.T) {
-	simulateDeviceNodes(t, func(f *nodeFixture) {
-		live, restarted := f.devices[3], f.nodes[3]
-		for _, node := range f.nodes {
-			if node != restarted {
-				f.Network.Cut(live.hostName, node.Name)
-			}
-		}
-		if !*omitsTrigger {
-			time.AfterFunc(time.Second, func() {
-				restarted.Crash()
-				f.requireNoError(restarted.Start())
-			})
-		}
-		f.runVoterFailoverSeries(0, limits.LapseDelay+2*time.Second)
-		time.Sleep(limits.LeaseDelay)
-		for _, observer := range f.devices {
-			if observer.countChanges(client.MemberRemoved, live.id) > 0 {
-				f.Fatalf("device %s has removed the live member", observer.id)
 			}
 		}
 	})

@@ -477,3 +477,27 @@ func TestHandoverKeepsTheMembersOfASlowRoom(t *testing.T) {
 		}
 	}
 }
+
+// P6: the device moves to the restarted node, and sends it a keep-alive every 4 s. No leader lasts until its first commit.
+func TestLiveDeviceOfARestartedNodeStaysListedWhileNothingCommits(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateDeviceNodes(t, func(f *nodeFixture) {
+		live, restarted := f.devices[3], f.nodes[3]
+		for _, node := range f.nodes {
+			if node != restarted {
+				f.Network.Cut(live.hostName, node.Name)
+			}
+		}
+		time.AfterFunc(time.Second, func() {
+			restarted.Crash()
+			f.requireNoError(restarted.Start())
+		})
+		f.runVoterFailoverSeries(0, limits.LapseDelay+2*time.Second)
+		time.Sleep(limits.LeaseDelay)
+		for _, observer := range f.devices {
+			if observer.countChanges(client.MemberRemoved, live.id) > 0 {
+				f.Fatalf("device %s has removed the live member", observer.id)
+			}
+		}
+	})
+}

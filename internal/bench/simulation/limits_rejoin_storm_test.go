@@ -90,3 +90,65 @@ func verifyPairs(pairs [][]*device) func() error {
 		return nil
 	}
 }
+
+// countUnjoined returns how many of devices are not in the phase Joined.
+func countUnjoined(devices []*device) int {
+	return len(slices.DeleteFunc(slices.Clone(devices), func(d *device) bool { return d.verifyResumed() == nil }))
+}
+
+// P3, P5, P6: a refused resume and a rejoin for each device need 30 s of the event loop.
+func TestRejoinStormDrainsAtTheRateOfTheEventLoop(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateRejoinStorm(t, 50*time.Millisecond, func(f stormFixture) {
+		time.Sleep(time.Minute)
+		if count := countUnjoined(f.rejoiners); count > 0 {
+			f.Errorf("%d devices have not rejoined after %d requests, and the first has the error: %v", count, f.joinCount.Load(), f.rejoiners[0].GetState().Err)
+		}
+	})
+}
+
+// P6: the bystander sends a keep-alive every 4 s.
+func TestKeepAlivesPassTheJoinsOfOtherDevices(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateRejoinStorm(t, 100*time.Millisecond, func(f stormFixture) {
+		time.Sleep(2 * time.Minute)
+		f.requireSameMembership(f.bystander)
+	})
+}
+
+// P6: the keep-alives wait in the leader's own edge, and in the inboxes of both followers.
+func TestKeepAlivesOfEveryNodePassItsRejoins(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateNodes(t, func(f *nodeFixture) {
+		var isSlow atomic.Bool
+		for _, node := range f.nodes {
+			node.editOptions = func(options *server.Options) {
+				options.BeforeJoin = func() {
+					if isSlow.Load() {
+						time.Sleep(100 * time.Millisecond)
+					}
+				}
+			}
+			node.Terminate()
+			f.requireNoError(node.Start())
+			time.Sleep(limits.GracePeriod)
+		}
+		var bystanders []*device
+		for index := range f.nodes {
+			bystanders = append(bystanders, f.joinNode(index, fmt.Sprint("bystander", index)))
+		}
+		rejoiners := slices.Concat(f.joinPairs(150)...)
+		for _, rejoiner := range rejoiners {
+			rejoiner.disconnectFromNodes()
+		}
+		time.Sleep(limits.LeaseDelay + 10*time.Second)
+		isSlow.Store(true)
+		defer isSlow.Store(false)
+		f.Network.HealAll()
+		time.Sleep(2 * time.Minute)
+		f.requireSameMembership(bystanders...)
+		if count := countUnjoined(rejoiners); count > 0 {
+			f.Errorf("%d devices have not rejoined", count)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package call
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -23,6 +25,8 @@ var errAccessChanged = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE
 // Edge is the state of the streams to one edge.
 type Edge struct {
 	sessions map[uint64]*session
+	// earlyKeepAlives has the last keep-alive of each session whose Open is still queued.
+	earlyKeepAlives map[uint64]clock.Time
 	// outputs are the messages for the edge's sessions in the open batch.
 	outputs []*pb.SessionOutput
 	// digests is nil, or describes the edge's replicas of the rooms that have had no update.
@@ -91,6 +95,8 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 		opened := &session{edge: edge, edgeNumber: input.Session, number: m.sessionCount, userID: body.Open.UserId, deviceID: body.Open.DeviceId}
 		opened.profile = event.Profile{Name: body.Open.Name, Kind: body.Open.Kind}
 		opened.enforcesStage = body.Open.EnforcesStage
+		opened.keepAliveAt = edge.earlyKeepAlives[input.Session]
+		delete(edge.earlyKeepAlives, input.Session)
 		edge.sessions[input.Session] = opened
 		m.sessionsOf[opened.userID] = append(m.sessionsOf[opened.userID], opened)
 	case *pb.SessionInput_Request:
@@ -126,25 +132,42 @@ func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(
 		// P2: the used grace goes on counting, because probes can continue without a resume.
 		m.addEffect(RecordProbe{markDigest})
 	}
-	for index, number := range batch.KeepAliveSessions {
-		if s := edge.sessions[number]; s != nil {
-			m.recordKeepAlive(s, convertTime(clock.Time(batch.KeepAliveTimesUs[index])))
-		}
-	}
-	for _, keepAlive := range batch.DormantKeepAlives {
-		id, writtenAt := event.MembershipID(keepAlive.MembershipId), convertTime(clock.Time(keepAlive.KeepAliveAtUs))
-		if member := m.memberships[id]; member != nil {
-			if m.extendLease(member, writtenAt); edge.servesOnlyDevices {
-				edge.ownLeases = append(edge.ownLeases, member.describeLease()) // No session names the edge.
-			}
-		} else {
-			m.extendInheritedLease(id, writtenAt, m.options.LeaseReplica)
-		}
+	edge.ApplyKeepAlives(m, batch, convertTime)
+	// A keep-alive can also follow its session's Close, and no Open takes that one.
+	maps.DeleteFunc(edge.earlyKeepAlives, func(_ uint64, writtenAt clock.Time) bool { return m.now.Sub(writtenAt) >= limits.LeaseDelay })
+	if len(edge.earlyKeepAlives) == 0 {
+		edge.earlyKeepAlives = nil // An emptied map keeps its capacity.
 	}
 	// Sessions close after their keep-alives are applied, so that a connection's last keep-alive counts (P6).
 	for _, input := range batch.Inputs {
 		if input.GetClose() != nil {
 			m.closeSession(edge, input.Session)
+		}
+	}
+}
+
+// ApplyKeepAlives applies only the keep-alives of batch, which may precede inputs that the edge has read before them. Its arguments
+// are those of FinishBatch, but batch may be nil.
+func (e *Edge) ApplyKeepAlives(m *Machine, batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) {
+	for index, number := range batch.GetKeepAliveSessions() {
+		writtenAt := convertTime(clock.Time(batch.KeepAliveTimesUs[index]))
+		if s := e.sessions[number]; s != nil {
+			m.recordKeepAlive(s, writtenAt)
+			continue
+		}
+		if e.earlyKeepAlives == nil {
+			e.earlyKeepAlives = make(map[uint64]clock.Time)
+		}
+		e.earlyKeepAlives[number] = max(e.earlyKeepAlives[number], writtenAt)
+	}
+	for _, keepAlive := range batch.GetDormantKeepAlives() {
+		id, writtenAt := event.MembershipID(keepAlive.MembershipId), convertTime(clock.Time(keepAlive.KeepAliveAtUs))
+		if member := m.memberships[id]; member != nil {
+			if m.extendLease(member, writtenAt); e.servesOnlyDevices {
+				e.ownLeases = append(e.ownLeases, member.describeLease()) // No session names the edge.
+			}
+		} else {
+			m.extendInheritedLease(id, writtenAt, m.options.LeaseReplica)
 		}
 	}
 }

@@ -21,14 +21,19 @@ type evictionCandidate struct {
 	onEviction  func()
 }
 
-// AllowEviction lets the Listener of connection close it when that is at its limit, once delay has passed, and then
-// call onEviction. It replaces an earlier call, and does nothing after ForbidEviction or Close, or without a Listener.
+// AllowEviction lets the Listener of connection close it when that is at its limit, once delay has passed. It first
+// calls onEviction, which must not block. It replaces an earlier call, and does nothing after ForbidEviction or Close, or without a Listener.
 func AllowEviction(connection net.Conn, delay time.Duration, onEviction func()) {
 	updateEvictionSet(connection, func(set *evictionSet, c *Conn) {
 		if !c.isEvictionForbidden {
 			set.candidates[c] = evictionCandidate{time.Now().Add(delay), onEviction}
 		}
 	})
+}
+
+// SuspendEviction undoes AllowEviction until its next call.
+func SuspendEviction(connection net.Conn) {
+	updateEvictionSet(connection, func(set *evictionSet, c *Conn) { delete(set.candidates, c) })
 }
 
 // ForbidEviction undoes AllowEviction permanently.
@@ -51,8 +56,8 @@ func updateEvictionSet(connection net.Conn, update func(*evictionSet, *Conn)) {
 // evictConnections closes every connection whose delay has passed, so that one scan serves many accepts.
 func (s *evictionSet) evictConnections() {
 	for c, onEviction := range s.findEvictable(time.Now()) {
-		_ = c.Close() // It fails only if c is closed already.
 		onEviction()
+		_ = c.Close() // It fails only if c is closed already.
 	}
 }
 

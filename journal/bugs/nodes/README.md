@@ -56,3 +56,4 @@
 - [One paused follower cost the leader gigabytes and its leadership](paused-follower-floods-the-leader.md)
 - [A voter without space for a copy of the store looked healthy](node-without-space-for-a-copy-looks-healthy.md)
 - [`node remove` said that a stopped node was running](stopped-node-counts-as-running.md)
+- [While nothing committed, the live devices of a restarted node were hidden as silent](restarted-node-hides-live-devices.md)

@@ -22,3 +22,5 @@
 - [A suspended user's refused writes grew the mirror log](suspended-writes-grow-the-log.md)
 - [A device without a resume mark lost its membership in an overload](unmarked-device-in-overload.md)
 - [Reconnections that no fault explains](unplanned-reconnections.md)
+- [Keep-alives waited behind a storm of rejoins](keep-alives-behind-joins.md)
+- [Waiting joiners took the connections of members](waiting-joiners-hold-descriptors.md)

@@ -1,6 +1,6 @@
 # A server panics when it stops during a storm of rejoins
 
-**Found by** a model acting as tester, in the simulation, while it wrote the test of [that storm](../../../test/known-issues/rejoin-storm-never-drains).
+**Found by** a model acting as tester, in the simulation, while it wrote the test of [that storm](keep-alives-behind-joins.md).
 
 **How it showed.** The process ended with `pebble: closed` when a run stopped while its edge had a long batch of rejoins.
 

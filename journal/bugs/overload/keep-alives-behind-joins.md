@@ -1,0 +1,11 @@
+# Keep-alives waited behind a storm of rejoins
+
+**Found by** a model acting as tester, in `city-cut`, and then with 15,400 rejoins on a leader with 0.4 cores.
+
+**How it showed.** 207 to 1,865 connected devices were removed with `LEASE_EXPIRED` (P6). The core also refused 49,917 of 52,722 joins in 40 s as silent, and their retries kept its queue full.
+
+**Cause.** A batch's keep-alives were applied after its last request, and the next batch waited for that too. Leases fired meanwhile, and joins were judged by keep-alives as old as the queue.
+
+**Fix.** [Keep-alives pass the requests](../../decisions/failures/keep-alives-pass-requests.md). It costs one mutex operation for each task of a long batch, and changes no message.
+
+**Tests.** `TestKeepAlivesPassTheJoinsOfOtherDevices`, `TestKeepAlivesOfEveryNodePassItsRejoins`, `TestRejoinStormDrainsAtTheRateOfTheEventLoop`.
