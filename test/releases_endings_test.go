@@ -70,6 +70,26 @@ func TestLinkAndFloorOfRelease04EndForGoodAfterTheUpgrade(t *testing.T) {
 	}
 }
 
+func TestPromotionReturnsNoFloorThatRelease04HasGiven(t *testing.T) {
+	t.Parallel()
+	north, south, roomID := startMixedHall(t)
+	const deputyID, speakerID = "@deputy:south.test", "@speaker:south.test"
+	north.installRelease(executable)
+	north.runCommand("room", "set", roomID, "send_level", "50", "--as", "chair")
+	north.runCommand("room", "power", roomID, deputyID, "50", "--as", "chair")
+	south.runCommand("room", "join", roomID, "--as", "deputy")
+	south.joinAs(roomID, "speaker")
+	south.runCommand("stage", "give", roomID, speakerID, "--as", "deputy")
+	north.waitForOutput("floor", "roster", roomID, "--as", "chair")
+
+	north.runCommand("room", "power", roomID, deputyID, "0", "--as", "chair")
+	north.runCommand("room", "power", roomID, deputyID, "50", "--as", "chair")
+	north.runCommand("room", "set", roomID, "invite_level", "25", "--as", "chair")
+	south.waitForOutput("invite_level 25", "room", "show", roomID, "--as", "speaker")
+	north.waitForOutput("audience", "roster", roomID, "--as", "chair")
+	south.waitForOutput("audience", "roster", roomID, "--as", "speaker")
+}
+
 // joinAs keeps a device of user in the call until the test ends.
 func (o *operator) joinAs(roomID, user string) {
 	o.t.Helper()

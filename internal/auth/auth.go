@@ -42,6 +42,8 @@ type Identity struct {
 	event.Profile
 	// GuestRoomID is the only room that the token of a guest opens. It is empty for an account.
 	GuestRoomID string
+	// GuestSponsor is the same for all guests of one account's links, and does not reveal it. It is empty in a token of release 0.4.
+	GuestSponsor string
 	// ValidUntil is the token's expiry plus ExpiryLeeway.
 	ValidUntil time.Time
 	// key has verified the token. It is the token key, or a public key of the provider.

@@ -22,6 +22,8 @@ const (
 	guestKeyID = "guest"
 	// linkTagSize is the bytes of a secret that follow the link's ID.
 	linkTagSize = 18
+	// sponsorTagSize is the bytes of Identity.GuestSponsor before its encoding.
+	sponsorTagSize = 9
 )
 
 func computeMAC(key []byte, text string) []byte {
@@ -44,8 +46,8 @@ func VerifyLinkSecret(secrets *config.Secrets, roomID, secret string) (linkID st
 	return linkID, hmac.Equal([]byte(secret), []byte(ComputeLinkSecret(secrets, roomID, linkID)))
 }
 
-// IssueGuestToken returns a token that opens roomID to the guest userID until expiresAt.
-func IssueGuestToken(secrets *config.Secrets, roomID, userID, name string, expiresAt time.Time) (string, error) {
+// IssueGuestToken returns a token that opens roomID to the guest userID until expiresAt. sponsorID has created the guest's link.
+func IssueGuestToken(secrets *config.Secrets, roomID, userID, sponsorID, name string, expiresAt time.Time) (string, error) {
 	key := jose.JSONWebKey{Key: deriveGuestKey(secrets.TokenKey), KeyID: guestKeyID}
 	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: localAlgorithm, Key: key}, (&jose.SignerOptions{}).WithType("JWT").WithHeader("kid", guestKeyID))
 	if err != nil {
@@ -53,7 +55,8 @@ func IssueGuestToken(secrets *config.Secrets, roomID, userID, name string, expir
 	}
 	serverName := event.GetServerName(userID)
 	claims := jwt.Claims{Issuer: serverName, Audience: jwt.Audience{serverName}, Subject: userID, Expiry: jwt.NewNumericDate(expiresAt)}
-	return jwt.Signed(signer).Claims(claims).Claims(map[string]any{"room": roomID, "name": name}).Serialize()
+	sponsor := base64.RawURLEncoding.EncodeToString(computeMAC(secrets.TokenKey, "rollcall.v1 guest sponsor "+sponsorID)[:sponsorTagSize])
+	return jwt.Signed(signer).Claims(claims).Claims(map[string]any{"room": roomID, "name": name, "sponsor": sponsor}).Serialize()
 }
 
 // isGuestToken is false for an account's token with the same key ID, since a program may give its tokens any.
@@ -64,14 +67,14 @@ func (a *Authenticator) isGuestToken(token *jwt.JSONWebToken) bool {
 // readGuestToken needs a token for which isGuestToken holds.
 func (a *Authenticator) readGuestToken(token *jwt.JSONWebToken) (Identity, error) {
 	claims, err := a.readClaims(token, a.serverName, a.serverName)
-	var userID, roomID string
-	if err = cmp.Or(err, claims.decodeClaim("sub", "a string", &userID), claims.decodeClaim("room", "a string", &roomID)); err != nil {
+	var userID, roomID, sponsor string
+	if err = cmp.Or(err, claims.decodeClaim("sub", "a string", &userID), claims.decodeClaim("room", "a string", &roomID), claims.decodeClaim("sponsor", "a string", &sponsor)); err != nil {
 		return Identity{}, err
 	}
 	if cmp.Or(event.ValidateUserID(userID), event.ValidateRoomID(roomID)) != nil || !event.IsGuestUserID(userID) || event.GetServerName(userID) != a.serverName {
 		return Identity{}, refuseToken("the token's subject %.80q is not a guest of %s in one room", userID, a.serverName)
 	}
 	identity, err := claims.newIdentity(userID, "name", "", a.secrets.Load().TokenKey)
-	identity.Kind, identity.GuestRoomID = pb.MemberKind_MEMBER_KIND_GUEST, roomID
+	identity.Kind, identity.GuestRoomID, identity.GuestSponsor = pb.MemberKind_MEMBER_KIND_GUEST, roomID, sponsor
 	return identity, err
 }

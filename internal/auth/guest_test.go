@@ -31,7 +31,7 @@ func TestGuestKeyAndAccountKeyAreSeparate(t *testing.T) {
 	checkToken(t, a, "an account of the kind guest", sign(secrets.TokenKey, "", alice, map[string]any{"kind": "guest"}), refused)
 	checkToken(t, a, "an account with the key ID of guests", sign(secrets.TokenKey, guestKeyID, alice, room), accepted)
 
-	token, err := IssueGuestToken(secrets, roomID, guestID, "Ada", expiresAt)
+	token, err := IssueGuestToken(secrets, roomID, guestID, alice, "Ada", expiresAt)
 	checkNoError(t, err)
 	identity := checkToken(t, a, "a guest", token, accepted)
 	if identity.GuestRoomID != roomID || identity.Profile != (event.Profile{Name: "Ada", Kind: pb.MemberKind_MEMBER_KIND_GUEST}) || !a.HasKey(identity) {

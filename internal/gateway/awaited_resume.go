@@ -35,11 +35,15 @@ type awaitedResume struct {
 
 func isResumeRequest(message *pb.ClientMessage) bool { return message.GetJoin().GetIsResume() }
 
-// countConnection adds the connection to its account, and fails if that exceeds the limit. closeSession removes it in either case.
+// countConnection adds the connection to its account and its sponsor, and fails if that exceeds a limit. closeSession removes it in either case.
 func (r *reader) countConnection(ctx context.Context, deviceID string, pipelined []*pb.ClientMessage) error {
 	g := r.gateway
-	counted := g.accounts.addConnection(r.userID)
-	refusal := g.checkConnectionLimit(ctx, r.userID, counted, slices.ContainsFunc(pipelined, isResumeRequest))
+	counted, shareRefusal := g.accounts.addConnection(r.userID), g.shares.addConnection(r.identity)
+	isResume := slices.ContainsFunc(pipelined, isResumeRequest)
+	refusal := g.checkConnectionLimit(ctx, r.userID, counted, isResume)
+	if refusal == nil && !isResume {
+		refusal = shareRefusal
+	}
 	if refusal == nil || len(pipelined) > 0 || g.checkConnectionLimit(ctx, r.userID, counted, true) != nil {
 		return refusal
 	}

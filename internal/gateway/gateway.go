@@ -76,6 +76,7 @@ type Gateway struct {
 	options         Options
 	metrics         *metrics
 	accounts        *accountTable
+	shares          connectionShares
 	writeEpochs     writeepoch.Table
 	admittedWrites  writeepoch.RequestSet
 	marks           *markAuthority

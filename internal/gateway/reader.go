@@ -335,6 +335,7 @@ func (r *reader) closeSession() {
 	}
 	if r.userID != "" {
 		r.gateway.accounts.removeConnection(r.userID)
+		r.gateway.shares.removeConnection(r.identity)
 	}
 	if r.markSentAt != 0 {
 		r.gateway.memberAddresses.removeConnection(r.sourceAddress, r.gateway.options.Clock.Now())

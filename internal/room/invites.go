@@ -8,16 +8,16 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxInviteSearchLength bounds the member events of one user that FindEndedInvites reads.
-const maxInviteSearchLength = 32
+// MaxInviteSearchLength bounds the member events of one user that FindEndedInvites reads.
+const MaxInviteSearchLength = 32
 
-// FindEndedInvites returns the latest invite of userID that this user has accepted or declined, and the latest by another server that is
-// neither answered nor current: it was withdrawn, replaced or revoked. Each is zero if there is none.
-func FindEndedInvites(g *Graph, userID string) (answered, withdrawn MemberEvent) {
+// FindEndedInvites returns the latest invite of userID that this user has accepted or declined, which is zero if there is none. It also
+// returns, latest first, those by other servers that are neither answered nor current: they were withdrawn, replaced or revoked.
+func FindEndedInvites(g *Graph, userID string) (answered MemberEvent, withdrawn []MemberEvent) {
 	userKey := g.findKey(userID)
 	key := *g.keys.At(userKey)
 	var answeredIndexes []nodeIndex
-	for index, count := key.latest, 0; index != noNode && count < maxInviteSearchLength; index, count = g.nodes.At(index).previousOfKey, count+1 {
+	for index, count := key.latest, 0; index != noNode && count < MaxInviteSearchLength; index, count = g.nodes.At(index).previousOfKey, count+1 {
 		switch member := *g.nodes.At(index); {
 		case member.sender == userKey:
 			answeredIndexes = append(answeredIndexes, member.auth[authTarget])
@@ -25,7 +25,7 @@ func FindEndedInvites(g *Graph, userID string) (answered, withdrawn MemberEvent)
 		case slices.Contains(answeredIndexes, index):
 			answered = cmp.Or(answered, g.describeMemberEvent(index))
 		case !isLocalInvite(g, index):
-			withdrawn = cmp.Or(withdrawn, g.describeMemberEvent(index))
+			withdrawn = append(withdrawn, g.describeMemberEvent(index))
 		}
 	}
 	return answered, withdrawn

@@ -167,10 +167,11 @@ func (s guestService) RedeemGuestLink(ctx context.Context, request *pb.RedeemGue
 	}
 	expiresAt := s.Clock.WallTime().Add(limits.GuestTokenLifetime).Truncate(time.Second)
 	response := &pb.RedeemGuestLinkResponse{UserId: event.GenerateGuestUserID(linkID, s.Config.ServerName), ExpiresAt: timestamppb.New(expiresAt)}
-	if response.RoomName, err = current.engine.Guests.RedeemLink(ctx, request.RoomId, response.UserId); err != nil {
+	var creatorID string
+	if response.RoomName, creatorID, err = current.engine.Guests.RedeemLink(ctx, request.RoomId, response.UserId); err != nil {
 		return nil, err
 	}
-	response.Token, err = auth.IssueGuestToken(secrets, request.RoomId, response.UserId, name, expiresAt)
+	response.Token, err = auth.IssueGuestToken(secrets, request.RoomId, response.UserId, creatorID, name, expiresAt)
 	return response, err
 }
 

@@ -221,7 +221,8 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
-		if limit := limitConnections(sockets, len(s.Directory.ListActive())); s.nodes != nil {
+		limit := limitConnections(sockets, len(s.Directory.ListActive()))
+		if s.gateway.SetConnectionLimit(limit); s.nodes != nil {
 			s.nodes.steering.connectionLimit = limit
 			sockets.RefuseExcess()
 		}

@@ -87,6 +87,17 @@ func TestAbsentAdmittedAccountCanBeRemoved(t *testing.T) {
 	}
 }
 
+func TestAdmittedAccountLeavesBeforeItsServerHasTheRoom(t *testing.T) {
+	simulateGuests(t, func(f guestFixture) {
+		resident := f.admitAccount(serverB, "resident")
+		_, err := resident.services.Rooms.LeaveRoom(f.Context(), &pb.LeaveRoomRequest{RoomId: f.roomID})
+		f.requireNoError(err)
+		resident.requireRefusedJoin(denialMustKnock)
+		f.admit(f.chair, resident.knock())
+		resident.enter()
+	})
+}
+
 func TestAdmittedAccountLeavesAndModerates(t *testing.T) {
 	simulateGuests(t, func(f guestFixture) {
 		resident, clerk := f.admitAccount(serverB, "resident"), f.admitAccount(serverB, "clerk")

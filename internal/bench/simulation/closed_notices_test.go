@@ -199,6 +199,20 @@ func TestInvitationEndsAfterItsServerHasLeft(t *testing.T) {
 			time.Sleep(time.Second)
 			f.stopServers(serverB)
 		},
+		"withdrawal before that of another server's invite": func(f noticeFixture, clerk *listUser) {
+			deputy := f.newListUser(serverD, "deputy")
+			f.chair.addMember(f.roomID, deputy)
+			for _, inviter := range []*listUser{clerk, deputy} {
+				f.ann.awaitList(inviter.inviteUser(f.roomID, "Budget", f.ann))
+				leaveRoom(f, inviter)
+				time.Sleep(time.Second)
+				if inviter == clerk {
+					f.stopServers(serverB)
+				}
+				f.chair.withdrawInvite(f.roomID, f.ann)
+				f.ann.awaitList()
+			}
+		},
 		"withdrawal that arrives first": func(f noticeFixture, clerk *listUser) {
 			f.cutServer(serverC)
 			clerk.inviteUser(f.roomID, "Budget", f.ann)

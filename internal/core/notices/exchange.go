@@ -13,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -209,10 +210,10 @@ func (t *Table) applyPage(announcer string, page *pb.NoticePage, age time.Durati
 
 func (t *Table) applyNotice(key store.NoticeKey, notice *pb.Notice, age time.Duration) {
 	next := t.findNotice(key)
-	if !bytes.Equal(next.GetId(), notice.Id) {
+	if !bytes.Equal(next.GetId(), notice.Id) || notice.IsWithdrawal {
 		next = &pb.Notice{
 			UserId: notice.UserId, RoomId: notice.RoomId, RoomName: notice.RoomName, SenderId: notice.SenderId, Id: notice.Id, IsRing: notice.IsRing,
-			IsWithdrawal: notice.IsWithdrawal, IsClosed: notice.IsWithdrawal,
+			IsWithdrawal: notice.IsWithdrawal, IsClosed: notice.IsWithdrawal, EarlierIds: notice.EarlierIds,
 		}
 		if notice.IsRing {
 			remaining := min(time.Duration(notice.RemainingMs)*time.Millisecond, limits.MaxRingDuration) - age
@@ -251,6 +252,8 @@ func ValidateMessage(message *pb.NoticeMessage, announcer, userServer string) er
 			return fmt.Errorf("server %s may not announce a notice from %s for %s to server %s", announcer, notice.SenderId, notice.UserId, userServer)
 		case len(notice.Id) != len(event.ID{}), len(notice.InviteId) > len(event.ID{}), len(notice.RoomName) > limits.MaxRoomNameSize, notice.IsRing && notice.IsWithdrawal:
 			return errors.New("a notice has an id, an invite_id or a room_name of an invalid size, or withdraws a ring")
+		case len(notice.EarlierIds) >= room.MaxInviteSearchLength, slices.ContainsFunc(notice.EarlierIds, func(id []byte) bool { return len(id) != len(event.ID{}) }):
+			return fmt.Errorf("a notice has %d earlier_ids, expected fewer than %d, each of %d bytes", len(notice.EarlierIds), room.MaxInviteSearchLength, len(event.ID{}))
 		}
 	}
 	return nil

@@ -146,9 +146,12 @@ func (t *Table) ObserveMember(state *room.Graph, userID string) {
 	case isInvited && (t.isLocal(current.Sender) || isLocalUser && !t.mayBeClosedWithoutTombstone(describeInvite(current))):
 		next = describeInvite(current)
 		next.RoomName = state.GetName()
-	case withdrawn.Sender != "" && state.HasServer(t.options.ServerName) && (isLocalUser || state.HasModerator(t.options.ServerName)):
-		next = describeInvite(withdrawn)
+	case len(withdrawn) > 0 && state.HasServer(t.options.ServerName) && (isLocalUser || state.HasModerator(t.options.ServerName)):
+		next = describeInvite(withdrawn[0])
 		next.IsWithdrawal, next.IsClosed = true, isLocalUser
+		for _, earlier := range withdrawn[1:] {
+			next.EarlierIds = append(next.EarlierIds, earlier.ID[:])
+		}
 	}
 	t.setNotice(store.NewNoticeKey(t.options.ServerName, describeInvite(current)), next)
 	if current.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {

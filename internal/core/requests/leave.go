@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -23,11 +24,7 @@ func (s *Service) LeaveRoom(ctx context.Context, roomID, userID string) (*pb.Rec
 			finish(nil, err)
 			return
 		}
-		if r, _ := s.findRoom(roomID); r != nil && r.CheckIdle() == nil && r.Attendees.EndAdmission(userID) {
-			finish(s.hangUpOwnDevices(ctx, r, userID))
-			return
-		}
-		s.rooms.DeclineInvite(ctx, roomID, userID, false, finish)
+		s.rooms.DeclineInvite(ctx, roomID, userID, func(r *rooms.Room) (*event.Event, error) { return s.hangUpOwnDevices(ctx, &Room{r}, userID) }, finish)
 	})
 	if isRefusal(err) {
 		// A join may have replaced the invite since the first attempt.

@@ -209,7 +209,7 @@ func (s MyRoomsRequests) DeclineInvitation(ctx context.Context, roomID, userID s
 	if err != nil || isJoined {
 		return false, err
 	}
-	_, err = s.host.Write(ctx, func(finish func(*event.Event, error)) { s.rooms.DeclineInvite(ctx, roomID, userID, true, finish) })
+	_, err = s.host.Write(ctx, func(finish func(*event.Event, error)) { s.rooms.DeclineInvite(ctx, roomID, userID, nil, finish) })
 	if _, isAnswer := errors.AsType[*apierror.Error](err); isAnswer {
 		return false, nil
 	}

@@ -25,7 +25,7 @@ type pendingUses struct {
 type redemption struct {
 	*GuestRequests
 	roomID, linkID, userID string
-	roomName               string
+	roomName, creatorID    string
 	// isLogSaved is set once a write quorum has had the log during this call. Until then a link with max_uses counts no use, so
 	// the repetitions during an outage write nothing.
 	isLogSaved bool
@@ -34,8 +34,8 @@ type redemption struct {
 	awaited              <-chan struct{}
 }
 
-// RedeemLink counts one use of a link whose secret the caller has verified, for the new guest userID.
-func (q *GuestRequests) RedeemLink(ctx context.Context, roomID, userID string) (roomName string, err error) {
+// RedeemLink counts one use of a link whose secret the caller has verified, for the new guest userID. creatorID is that of the link.
+func (q *GuestRequests) RedeemLink(ctx context.Context, roomID, userID string) (roomName, creatorID string, err error) {
 	r, host := &redemption{GuestRequests: q, roomID: roomID, linkID: event.GetGuestLinkID(userID), userID: userID}, q.service.host
 	for !r.isCounted {
 		receipt, missingMirrors, err := host.WriteToQuorum(ctx, func(finish func(*event.Event, error)) { finish(nil, r.countUse()) })
@@ -54,11 +54,11 @@ func (q *GuestRequests) RedeemLink(ctx context.Context, roomID, userID string) (
 			err = host.Wait(ctx, r.awaited)
 		}
 		if err != nil {
-			return "", err
+			return "", "", err
 		}
 		r.isLogSaved = true
 	}
-	return r.roomName, nil
+	return r.roomName, r.creatorID, nil
 }
 
 func (r *redemption) countUse() error {
@@ -71,7 +71,7 @@ func (r *redemption) countUse() error {
 		return err
 	}
 	link, pending := room.Admissions.FindLink(r.userID), r.pendingUses[r.linkID]
-	r.isLimited, r.awaited = link.GetMaxUses() != 0, nil
+	r.creatorID, r.isLimited, r.awaited = link.GetCreatorId(), link.GetMaxUses() != 0, nil
 	isUsedUp := r.isLimited && link.UseCount >= link.MaxUses
 	// The link of a valid secret is deleted only after it has ended.
 	switch err := room.Admissions.CheckLink(link); {

@@ -131,6 +131,9 @@ func (w *Watcher) readOpenNotices() ([]store.StoredNotice, error) {
 	for _, notice := range stored {
 		if notice.IsWithdrawal {
 			isWithdrawn[string(notice.Id)] = true
+			for _, id := range notice.EarlierIds {
+				isWithdrawn[string(id)] = true
+			}
 		}
 	}
 	stored = slices.DeleteFunc(stored, func(notice store.StoredNotice) bool {

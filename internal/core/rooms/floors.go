@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/grant"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -56,8 +57,8 @@ func (s *Stage) isOverdue(floor *grant.Grant) bool {
 	return !isSignerHeard && wallTime.Sub(cmp.Or(s.wallDates[floor.ID], wallTime)) >= duration
 }
 
-// revokeEndedFloors revokes this server's floors that have expired, or whose giver was demoted or banned. The stamp of each revocation
-// follows that of its floor immediately, so it ends no later floor.
+// revokeEndedFloors revokes the floors for which findRevocationSender has a result. The stamp of each revocation follows that of its floor
+// immediately, so it ends no later floor.
 func (s *Stage) revokeEndedFloors() {
 	r := s.room
 	if s.grants == nil || !r.Own.IsParticipant {
@@ -65,9 +66,8 @@ func (s *Stage) revokeEndedFloors() {
 	}
 	s.markOverdueFloors()
 	for _, floor := range s.grants.ListFloors() {
-		senderID, parentIDs := floor.Body.Sender, floor.Body.ControlParents
-		if floor.Stream.Origin != r.table.ServerName ||
-			!floor.HasExpired(s.getTime()) && (!r.GetState().HasAllEvents(parentIDs) || r.Control.IsBusy() || !s.hasLostGrants(senderID, parentIDs)) {
+		senderID := s.findRevocationSender(floor)
+		if senderID == "" {
 			continue
 		}
 		s.grants.Clock.NextStamp(r.table.Clock.WallTime()) // It keeps the revocation's stamp within the limit.
@@ -80,9 +80,29 @@ func (s *Stage) revokeEndedFloors() {
 	}
 }
 
+// findRevocationSender returns the local user in whose name this server revokes floor, or "". It revokes its own floors that have expired,
+// or whose giver was demoted or banned. Release 0.4 returns a floor at its giver's promotion, so beside it the server of any moderator
+// revokes the latter.
+func (s *Stage) findRevocationSender(floor *grant.Grant) string {
+	r, giverID, parentIDs := s.room, floor.Body.Sender, floor.Body.ControlParents
+	isOwn := floor.Stream.Origin == r.table.ServerName
+	hasLostGiver := (isOwn || r.Admissions.hasRelease04Server) && r.GetState().HasAllEvents(parentIDs) && !r.Control.IsBusy() && s.hasLostGrants(giverID, parentIDs)
+	switch {
+	case isOwn && (hasLostGiver || floor.HasExpired(s.getTime())):
+		return giverID
+	case hasLostGiver:
+		for _, moderatorID := range r.GetState().ListModerators() {
+			if event.GetServerName(moderatorID) == r.table.ServerName && r.Admissions.HasAuthority(moderatorID) {
+				return moderatorID
+			}
+		}
+	}
+	return ""
+}
+
 // CommitEndedRights is part of the finalisation of a dirty room, before its renewal. It stores the end of each floor and link that has ended.
 func CommitEndedRights(r *Room) {
+	r.Admissions.reviewReleases()
 	r.Stage.revokeEndedFloors()
 	r.Admissions.reviewLinks()
-	r.Admissions.reviewReleases()
 }

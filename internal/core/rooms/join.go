@@ -214,17 +214,22 @@ func (t *Table) JoinRoom(ctx context.Context, roomID, userID string, finish func
 }
 
 // DeclineInvite bootstraps the room if this server is not in it, because only the room's servers know of the invite. Its leave would
-// also end an attendance for good, so with sparesAttendee it refuses a user who attends without the invite.
-func (t *Table) DeclineInvite(ctx context.Context, roomID, userID string, sparesAttendee bool, finish func(*event.Event, error)) {
+// also end an attendance for good, so it refuses a user who attends without the invite, unless hangUp is set. It then also ends an
+// admission, and hangUp ends the user's memberships.
+func (t *Table) DeclineInvite(ctx context.Context, roomID, userID string, hangUp func(*Room) (*event.Event, error), finish func(*event.Event, error)) {
 	request := t.Request
 	t.writeInCurrentRoom(ctx, roomID, userID, func(r *Room, err error) {
+		if err == nil && hangUp != nil && r.CheckIdle() == nil && r.Attendees.EndAdmission(userID) {
+			finish(hangUp(r))
+			return
+		}
 		if err == nil && r.GetState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
 			err = cmp.Or[error](r.CheckIdle(), r.RequireOperation(roomsync.RefuseRequest, request), apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not invited to room %s", userID, roomID))
 		}
 		if err == nil && r.hasPendingReplay() {
 			err = NewBusyError(roomID)
 		}
-		if err == nil && sparesAttendee && r.Attendees.attendsWithoutInvite(userID) {
+		if err == nil && hangUp == nil && r.Attendees.attendsWithoutInvite(userID) {
 			err = apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s stays an attendee of room %s", userID, roomID)
 		}
 		if err != nil {

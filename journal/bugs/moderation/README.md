@@ -70,3 +70,6 @@
 - [A device that was updated after its server's lock ended at the next start](update-after-a-lock-ends-at-a-restart.md)
 - [An update failed for good during a removal that was then undone](update-fails-during-a-provisional-removal.md)
 - [A wrong wall clock returned or deleted links and admissions](wall-clock-decides-links-and-admissions.md)
+- [A second withdrawal returned an earlier invitation](second-withdrawal-returns-an-invitation.md)
+- [A server of release 0.4 returned a floor that had ended on the others](previous-release-returns-a-floor.md)
+- [An admitted account could not leave before its server had the room](admitted-account-cannot-leave-before-entering.md)

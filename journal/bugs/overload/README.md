@@ -24,3 +24,4 @@
 - [Reconnections that no fault explains](unplanned-reconnections.md)
 - [Keep-alives waited behind a storm of rejoins](keep-alives-behind-joins.md)
 - [Waiting joiners took the connections of members](waiting-joiners-hold-descriptors.md)
+- [One account's guests used up a node's connections](guests-use-up-the-connections.md)

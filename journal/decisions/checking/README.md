@@ -23,3 +23,4 @@
 | [town-hall-trial](town-hall-trial.md) | A town hall from the manual alone |
 | [restrictions-review](restrictions-review.md) | A review of durable bans and silences, the unsaved answer, and the tests that they changed |
 | [media-review](media-review.md) | Review of the mutes, LiveKit's frames and devices, and the SDKs' lobbies |
+| [rights-review](rights-review.md) | A review of final reasons, ended rights, closed notices and shares, and the tests that they changed |

@@ -18,4 +18,4 @@ A withdrawal is no tombstone. It is a stored notice that hides an ID, and follow
 
 **Beside release 0.4.** Its erasures lack `has_closed_notices`, and delete all of a user's notices. It ignores tombstones, so after a rollback it can list an invitation again whose decline missed the room.
 
-**Limits.** A server has one withdrawal for each user and room, that of the latest foreign invite. An announcer can confirm an erasure just before its second purge.
+**Limits.** A server has one withdrawal for each user and room, for the foreign invites among that user's last 32 member events. An announcer can confirm an erasure just before its second purge.

@@ -7,6 +7,7 @@
 | Limit | One sponsor |
 | --- | --- |
 | 50,000 devices, of which new guests never get the last tenth | 36,000 guests. Its own devices count separately, so a full link cannot lock out the chair |
+| A node's connections, likewise | 72%. A resume needs no share |
 | 25,000 knocks in a room, 100,000 on a server | 20,000 and 80,000 |
 | 64 usable and 1,024 stored links of a room | 52 and 820. The owner may use all: the limit is that room's |
 | The rates of redemptions and knocks | 80%. Ended links have an equal allowance, and use none of the server's |

@@ -45,7 +45,9 @@ type Notice struct {
 	// Only in the store of the user's server: release 0.4 must not list this row. This release sets it in withdrawals.
 	IsClosed bool `protobuf:"varint,11,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// In a ring of a user who is invited and not joined: the invite's event ID.
-	InviteId      []byte `protobuf:"bytes,160,opt,name=invite_id,json=inviteId,proto3" json:"invite_id,omitempty"`
+	InviteId []byte `protobuf:"bytes,160,opt,name=invite_id,json=inviteId,proto3" json:"invite_id,omitempty"`
+	// In a withdrawal: the IDs of the user's earlier invites that have ended likewise, at most 31. It hides them too.
+	EarlierIds    [][]byte `protobuf:"bytes,200,rep,name=earlier_ids,json=earlierIds,proto3" json:"earlier_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *Notice) GetIsClosed() bool {
 func (x *Notice) GetInviteId() []byte {
 	if x != nil {
 		return x.InviteId
+	}
+	return nil
+}
+
+func (x *Notice) GetEarlierIds() [][]byte {
+	if x != nil {
+		return x.EarlierIds
 	}
 	return nil
 }
@@ -510,7 +519,7 @@ var File_rollcall_v1_notice_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_notice_proto_rawDesc = "" +
 	"\n" +
-	"\x18rollcall/v1/notice.proto\x12\vrollcall.v1\"\xe7\x02\n" +
+	"\x18rollcall/v1/notice.proto\x12\vrollcall.v1\"\x89\x03\n" +
 	"\x06Notice\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x17\n" +
 	"\aroom_id\x18\x02 \x01(\tR\x06roomId\x12\x1b\n" +
@@ -525,7 +534,9 @@ const file_rollcall_v1_notice_proto_rawDesc = "" +
 	"\x0eend_elapsed_us\x18\n" +
 	" \x01(\x03R\fendElapsedUs\x12\x1b\n" +
 	"\tis_closed\x18\v \x01(\bR\bisClosed\x12\x1c\n" +
-	"\tinvite_id\x18\xa0\x01 \x01(\fR\binviteId\"\xb8\x01\n" +
+	"\tinvite_id\x18\xa0\x01 \x01(\fR\binviteId\x12 \n" +
+	"\vearlier_ids\x18\xc8\x01 \x03(\fR\n" +
+	"earlierIds\"\xb8\x01\n" +
 	"\rNoticeMessage\x12$\n" +
 	"\fsubscription\x18\x01 \x01(\bH\x00R\fsubscription\x12-\n" +
 	"\x04page\x18\x02 \x01(\v2\x17.rollcall.v1.NoticePageH\x00R\x04page\x12*\n" +
