@@ -1,0 +1,55 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestExpiredSenderIsNotRefusedForItsFormerRole(t *testing.T) {
+	simulateStage(t, "50", func(f stageFixture) {
+		clerk := newGuestFixture(f.fixture).addModerator(serverB, "clerk")
+		receiver, speaker := f.joinListener(serverA, "receiver"), f.join(serverB, "speaker")
+		time.Sleep(time.Second)
+		f.cutServer(serverA)
+		f.waitUntil(time.Minute, func() error {
+			if _, isListed := receiver.GetMember(speaker.GetMembershipID()); isListed {
+				return errors.New("the receiver still lists the speaker")
+			}
+			return nil
+		})
+		f.setSetting("send_level", "0")
+		stageFixture{f.fixture, clerk}.giveFloor(speaker, 0)
+		time.Sleep(limits.ConvergenceTimeout)
+		frame, err := speaker.Encrypt(nil)
+		f.requireNoError(err)
+		if _, err := receiver.Decrypt(frame); errors.Is(err, client.ErrNoRightToSend) {
+			f.Errorf("an unlisted sender with the right to send is refused with %v", err)
+		}
+	})
+}
+
+// serverB gets the ban, and nothing that it sends afterwards reaches serverA before the repetition.
+func TestRepetitionOverridesAnUnbanBehindAOneWayCut(t *testing.T) {
+	simulateRoom(t, 2, func(base *fixture) {
+		f := newRestrictionFixture(base)
+		clerk := f.addModerator(serverB, "clerk").Rooms
+		time.Sleep(time.Second)
+		f.Network.CutOneWay(f.Servers[serverB].Name, f.Servers[serverA].Name)
+		time.Sleep(defaultRoundTrip)
+		f.requireNoError(f.verifyUnsaved(restrictions["ban"](f.Context(), f), serverB))
+		f.requireNoError(getError(clerk.UnbanUser(f.Context(), &pb.UnbanUserRequest{RoomId: f.roomID, UserId: f.targetID})))
+		f.requireNoError(f.verifyUnsaved(restrictions["ban"](f.Context(), f), serverB))
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		if _, err := f.newRoomClient(serverA, "target").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID}); err == nil {
+			f.Error("the user has joined after the repeated ban")
+		}
+	})
+}
