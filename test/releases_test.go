@@ -265,6 +265,7 @@ func TestFederationMovesToRoomVersion4BesideThePreviousRelease(t *testing.T) {
 	north.addMember(call, "alice")
 	south.addMember(call, "bob")
 	north.expectFailure("needs room version 4", "room", "set", sharedRoomID, "invite_level", "0", "--as", "alice")
+	north.expectFailure("needs room version 4", "room", "transfer", sharedRoomID, "@bob:south.test", "--as", "alice")
 	north.expectFailure("minimum room version is 3", "room", "upgrade", sharedRoomID, "--as", "alice")
 
 	t.Log("A room of version 4 can be created before the directory requires that version.")

@@ -298,8 +298,9 @@ type testLink struct {
 	queue      chan testMessage
 	closed     chan struct{}
 	stopped    sync.WaitGroup
-	// lacksAllowance makes the sender defer its call events.
-	lacksAllowance atomic.Bool
+	// lacksAllowance makes the sender defer its call events, beyond remainingAllowance bytes in each batch.
+	lacksAllowance     atomic.Bool
+	remainingAllowance atomic.Int64
 
 	mu sync.Mutex
 	// isDropping discards what is sent, as a link does just before it is noticed to be dead.

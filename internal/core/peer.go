@@ -33,6 +33,8 @@ type peer struct {
 	releaseLink func()
 	// restrictionQuota is that of the restrictions lane, which must not wait for the others.
 	quota, restrictionQuota *inbound.Quota
+	// fragments is that of the present link.
+	fragments *inbound.FragmentBuffer
 	// hasFreshRenewal is set once the present link has brought a renewal in time.
 	hasFreshRenewal bool
 	// queuedSize is the bytes of the peer's messages that wait for loads. queueDrained is nil unless a lane waits for it to fall.
@@ -47,7 +49,7 @@ type peer struct {
 func (e *Engine) ensurePeer(name string) *peer {
 	found := e.peers[name]
 	if found == nil {
-		found = &peer{Peer: e.replication.EnsurePeer(name), engine: e, quota: inbound.NewQuota(), restrictionQuota: inbound.NewQuota()}
+		found = &peer{Peer: e.replication.EnsurePeer(name), engine: e, quota: inbound.NewQuota(), restrictionQuota: inbound.NewQuota(), fragments: &inbound.FragmentBuffer{}}
 		e.peers[name] = found
 	}
 	return found
@@ -81,7 +83,7 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 func (e *Engine) HandleLinkDown(link federation.Link) {
 	_ = e.update(func() error {
 		p := e.ensurePeer(link.GetPeerName())
-		p.link, p.hasFreshRenewal = nil, false
+		p.link, p.hasFreshRenewal, p.fragments = nil, false, &inbound.FragmentBuffer{}
 		e.replication.HandleLinkDown(p.Peer)
 		e.options.Metrics.replicationLag.DeleteLabelValues(p.Name)
 		return nil

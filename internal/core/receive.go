@@ -25,13 +25,14 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 	from := &sender{link: link, lane: lane}
 	receivedAt := e.options.Clock.Now()
 	var backlog <-chan struct{}
+	var fragments *inbound.FragmentBuffer
 	loopLane, isRestriction := peerLane, lane == federation.LaneRestrictions
 	if isRestriction {
 		loopLane = controlLane
 	}
 	err := e.submit(&task{lane: loopLane, change: func() error {
 		from.peer, from.hasReplayed = e.ensurePeer(link.GetPeerName()), e.recovery.HasReplayed()
-		backlog = from.queueDrained
+		backlog, fragments = from.queueDrained, from.fragments
 		if e.loop.Pipeline.IsFull() && !isRestriction {
 			backlog = e.loop.Pipeline.GetReleased()
 		}
@@ -49,7 +50,7 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 	}
 	return inbound.HandleFrames(inbound.Options{
 		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: quota, Stopped: e.stopped, Store: e.options.Store,
-		ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt, WaitForDowntime: func() { waitForDowntime(e.loop.ElapsedClock, e.options.Clock) },
+		Fragments: fragments, ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt, WaitForDowntime: func() { waitForDowntime(e.loop.ElapsedClock, e.options.Clock) },
 		Apply: func(inputs []inbound.Input) (int, time.Duration, error) {
 			return e.submitGroup(task{lane: loopLane, needsCommit: true}, len(inputs), func(index int) error { return from.applyInput(inputs[index]) })
 		},

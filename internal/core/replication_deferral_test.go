@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func (l *testLink) GetRestrictionBacklog() clock.Time { return 0 }
 
 func (l *testLink) GetEventAllowance() int {
 	if l.lacksAllowance.Load() {
-		return 0
+		return int(l.remainingAllowance.Load())
 	}
 	return math.MaxInt
 }
@@ -61,6 +62,64 @@ func TestDeferredRoomKeepsItsLiveMembersAndLosesItsLeavers(t *testing.T) {
 				f.expectSameView(devices...)
 				if additions := devices[1].getView().additions; additions["@transient:a"] != 0 || additions["@first:a"] != 1 || additions["@second:a"] != 1 {
 					t.Errorf("the additions are %v, expected no leaver after its leave", additions)
+				}
+			})
+		})
+	}
+}
+
+// P3, P4, P6: the rest of a large room's turn takes longer than any timeout.
+func TestRenewalsAndLeaversPassTheTurnOfALargeRoom(t *testing.T) {
+	const joinerCount = 700
+	for name, interrupt := range map[string]func(*testFederation, string){
+		"completed": func(*testFederation, string) {},
+		"replaced by an answer": func(f *testFederation, roomID string) {
+			must(0, f.inject("b", "a", &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Summary{Summary: &pb.RoomSummary{NeedsAnswer: true}}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc[:2], func(f *testFederation) {
+				roomID, devices := f.startCall(abc[:2])
+				a, link := f.servers["a"], f.getLink("a", "b")
+				leaver, expected := a.join("leaver", roomID), []string{"@late:a", "@u:a", "@u:b"}
+				time.Sleep(time.Second)
+				link.lacksAllowance.Store(true)
+				transient := a.join("transient", roomID)
+				for index := range joinerCount {
+					expected = append(expected, a.join(fmt.Sprint("joiner", index), roomID).userID)
+				}
+				time.Sleep(time.Second)
+
+				// The link carries one message of the turn, and then has no further allowance.
+				link.configure(func() {
+					link.sentSize = 0
+					link.isDropped = func(message *pb.ReplicationMessage) bool {
+						if message.RoomId == roomID {
+							link.remainingAllowance.Store(0)
+						}
+						return false
+					}
+				})
+				link.remainingAllowance.Store(1)
+				time.Sleep(2 * time.Second)
+				link.configure(func() {
+					if link.isDropped = nil; link.sentSize < 16<<10 || link.sentSize > 128<<10 {
+						t.Errorf("the turn has begun with %d bytes, expected 16 to 128 KiB", link.sentSize)
+					}
+				})
+				leaver.leave()
+				transient.leave()
+				a.join("late", roomID)
+				time.Sleep(limits.EntryTTL + 5*time.Second)
+				f.expectRoster(roomID, []string{"b"}, "@u:a", "@u:b")
+
+				interrupt(f, roomID)
+				link.remainingAllowance.Store(1)
+				time.Sleep(limits.ConvergenceTimeout)
+				slices.Sort(expected)
+				f.expectRoster(roomID, abc[:2], expected...)
+				if additions := devices[1].getView().additions; additions["@transient:a"] != 0 || additions["@leaver:a"] != 1 || additions["@u:a"] != 1 {
+					t.Errorf("the transient member has %d additions, the leaver %d and the live member %d, expected 0, 1 and 1", additions["@transient:a"], additions["@leaver:a"], additions["@u:a"])
 				}
 			})
 		})

@@ -28,11 +28,19 @@ type eventAllowance struct {
 type allowanceSample struct {
 	takenAt                    clock.Time
 	enqueuedCost, consumedCost int64
+	// busySince is the earliest time since which a credit has been due and none has come. recordSample sets it.
+	busySince clock.Time
 }
 
 // recordSample takes creditSpacing, which bounds the cost that the peer has consumed without reporting it.
 func (a *eventAllowance) recordSample(sample allowanceSample, roundTrip time.Duration, creditSpacing int64) {
 	period := roundTrip + maxApplyDelay
+	sample.busySince = sample.takenAt
+	if count := len(a.samples); count > 0 {
+		if last := a.samples[count-1]; last.consumedCost == sample.consumedCost && last.enqueuedCost-last.consumedCost >= creditSpacing {
+			sample.busySince = last.busySince
+		}
+	}
 	a.samples = append(a.samples, sample)
 	for len(a.samples) > 1 && sample.takenAt.Sub(a.samples[1].takenAt) >= period {
 		a.samples = a.samples[1:]
@@ -41,7 +49,9 @@ func (a *eventAllowance) recordSample(sample allowanceSample, roundTrip time.Dur
 	if sample.takenAt.Sub(first.takenAt) >= period && first.enqueuedCost-sample.consumedCost >= creditSpacing {
 		a.limitedUntil = sample.takenAt.Add(allowanceLifetime)
 	}
-	a.size = 2 * max(sample.consumedCost-first.consumedCost, creditSpacing)
+	// A credit covers a whole message, on which the peer may have spent many periods.
+	share := float64(period) / float64(max(sample.takenAt.Sub(first.busySince), period))
+	a.size = 2 * max(int64(share*float64(sample.consumedCost-first.consumedCost)), creditSpacing)
 }
 
 func (a *eventAllowance) getRemainingSize(unconsumedCost int64, now clock.Time) int {
@@ -62,7 +72,7 @@ func getCreditSpacing(lane Lane, protocolVersion uint32) int64 {
 // sampleAllowance needs s.mutex.
 func (s *session) sampleAllowance(now clock.Time) {
 	queue := &s.outbound[LaneEvents]
-	s.allowance.recordSample(allowanceSample{now, queue.enqueuedCost, queue.consumedCost}, s.window.baseRoundTrip, getCreditSpacing(LaneEvents, s.newest.peerHello.GetProtocolVersion()))
+	s.allowance.recordSample(allowanceSample{takenAt: now, enqueuedCost: queue.enqueuedCost, consumedCost: queue.consumedCost}, s.window.baseRoundTrip, getCreditSpacing(LaneEvents, s.newest.peerHello.GetProtocolVersion()))
 }
 
 // GetEventAllowance implements FlowController.

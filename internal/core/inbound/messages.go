@@ -93,6 +93,8 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 	switch body := message.Body.(type) {
 	case *pb.ReplicationMessage_Events:
 		return r.handleEvents(body.Events)
+	case *pb.ReplicationMessage_EventFragment:
+		return r.handleFragment(body.EventFragment)
 	case *pb.ReplicationMessage_HistoryPage:
 		return r.handleHistoryPage(body.HistoryPage)
 	case *pb.ReplicationMessage_Summary:

@@ -34,6 +34,8 @@ type Options struct {
 	Lane                 federation.Lane
 	Directory            *directory.Holder
 	Quota                *Quota
+	// Fragments is that of the link. Only its events lane uses it.
+	Fragments *FragmentBuffer
 	// ElapsedClock dates removals. ReceivedAt follows the arrival of the frames.
 	ElapsedClock *elapsed.Clock
 	ReceivedAt   clock.Time

@@ -3,14 +3,24 @@ package replication
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/stream"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // A peer that is behind is pushed only as many call events as it can apply in about a second, so that its renewals stay fresh
 // and nothing queues without a bound. The others stay in the store, and their rooms catch up in turn, by a checkpoint if that is
 // shorter. See journal/decisions/failures/peer-backlog.md.
+
+const (
+	// maxUnfragmentedSize bounds a room's turn that no renewal can pass: 8 s at 256 kbit/s. A shorter turn stays in one message,
+	// since the renewal that follows it admits its entries before a further leave can be deferred.
+	maxUnfragmentedSize = 256 << 10
+	fragmentSize        = 32 << 10
+)
 
 // DeferredPushes is the part of a Machine that defers pushes.
 type DeferredPushes struct{ *Machine }
@@ -30,6 +40,9 @@ type deferral struct {
 	cursors []stream.Watermark
 	// hasLeave is set once the peer has been named a deferred leave. needsSummary is set if a summary waits for the events that it states.
 	hasLeave, needsSummary bool
+	// fragmented is nil, or the encoded batch that precedes cursors. sentSize bytes of it have been sent.
+	fragmented []byte
+	sentSize   int
 	// isQueued says which queues of Peer.deferred have the origin.
 	isQueued [deferralClassCount]bool
 }
@@ -61,10 +74,7 @@ func (m DeferredPushes) deferPushes(recipient *Origin, outgoing []*event.Event) 
 		if pushed.Body.GetCallEntry().GetRevision() > 0 {
 			class = deferredUpdates
 		}
-		if !d.isQueued[class] {
-			d.isQueued[class], p.deferred[class] = true, append(p.deferred[class], recipient)
-			m.pacer.deferringPeers[p] = struct{}{}
-		}
+		m.queueTurn(recipient, class)
 		if hasGrant = hasGrant || pushed.Body.GetCallGrant() != nil; pushed.Body.GetCallLeave() != nil {
 			leaverIDs = append(leaverIDs, pushed.MembershipID[:])
 		}
@@ -80,6 +90,13 @@ func (m DeferredPushes) deferPushes(recipient *Origin, outgoing []*event.Event) 
 		m.sendDeferredLeaves(recipient, leaverIDs) // P2, P4: no renewal may cover them.
 	}
 	return true
+}
+
+func (m DeferredPushes) queueTurn(recipient *Origin, class deferralClass) {
+	if p, d := recipient.Peer, &recipient.deferral; !d.isQueued[class] {
+		d.isQueued[class], p.deferred[class] = true, append(p.deferred[class], recipient)
+		m.pacer.deferringPeers[p] = struct{}{}
+	}
 }
 
 func (m DeferredPushes) sendDeferredLeaves(recipient *Origin, membershipIDs [][]byte) {
@@ -108,15 +125,7 @@ func (m DeferredPushes) HandleDeferredLeaves(sender *Origin, ids []event.Members
 func (m DeferredPushes) SendDeferredEvents() {
 	for p := range m.pacer.deferringPeers {
 		for p.hasDeferredRoom() && m.pacer.hasAllowance(p) {
-			class := p.nextDeferralClass
-			if p.nextDeferralClass = (class + 1) % deferralClassCount; len(p.deferred[class]) == 0 {
-				continue
-			}
-			recipient := p.deferred[class][0]
-			p.deferred[class][0], p.deferred[class], recipient.deferral.isQueued[class] = nil, p.deferred[class][1:], false
-			if _, isLoaded := p.origins[recipient]; isLoaded {
-				m.sendDeferredEvents(recipient)
-			}
+			m.advanceTurn(p)
 		}
 		if !p.hasDeferredRoom() {
 			delete(m.pacer.deferringPeers, p)
@@ -124,25 +133,70 @@ func (m DeferredPushes) SendDeferredEvents() {
 	}
 }
 
+// advanceTurn sends one message of the room whose turn it is. The turn lasts until its last fragment.
+func (m DeferredPushes) advanceTurn(p *Peer) {
+	class := p.nextDeferralClass
+	if len(p.deferred[class]) > 0 {
+		recipient := p.deferred[class][0]
+		d := &recipient.deferral
+		_, isLoaded := p.origins[recipient]
+		switch {
+		case !isLoaded:
+		case d.fragmented != nil:
+			m.sendFragment(recipient)
+		default:
+			m.sendDeferredEvents(recipient)
+		}
+		if isLoaded && d.fragmented != nil {
+			return
+		}
+		p.deferred[class][0], p.deferred[class], d.isQueued[class] = nil, p.deferred[class][1:], false
+		if isLoaded && d.cursors != nil {
+			m.queueTurn(recipient, class) // For the events since the fragmented batch, and the end of the deferral.
+		}
+	}
+	p.nextDeferralClass = (class + 1) % deferralClassCount
+}
+
+func (m DeferredPushes) sendFragment(recipient *Origin) {
+	d := &recipient.deferral
+	end := min(d.sentSize+fragmentSize, len(d.fragmented))
+	fragment := &pb.EventFragment{Offset: uint32(d.sentSize), Data: d.fragmented[d.sentSize:end], IsLast: end == len(d.fragmented)}
+	m.SendToPeer(recipient.Peer, &pb.ReplicationMessage{RoomId: recipient.Room.ID, Body: &pb.ReplicationMessage_EventFragment{EventFragment: fragment}})
+	if d.sentSize = end; fragment.IsLast {
+		d.fragmented, d.sentSize = nil, 0
+	}
+}
+
+// sendDeferredEvents ends the deferral, or leaves a large batch to sendFragment.
 func (m DeferredPushes) sendDeferredEvents(recipient *Origin) {
-	r, cursors := recipient.Room, recipient.deferral.cursors
-	if cursors == nil {
+	r, d := recipient.Room, &recipient.deferral
+	if d.cursors == nil {
 		return
 	}
 	isWhole := false
 	if recipient.isPushing && m.MayRead(recipient) {
+		var watermarks []stream.Watermark
 		for _, position := range r.Own.Streams {
-			cursors = append(cursors, position.GetWatermark()) // stream.FindWatermark takes the first of a stream.
+			watermarks = append(watermarks, position.GetWatermark())
 		}
-		isWhole = m.sendOwnEntries(recipient, cursors, nil)
+		var batch *pb.EventBatch
+		batch, isWhole = m.readOwnEntries(recipient, slices.Concat(d.cursors, watermarks), nil) // stream.FindWatermark takes the first of a stream.
+		if recipient.Peer.hasRestrictionsLane() && proto.Size(batch) > maxUnfragmentedSize {
+			d.fragmented, d.cursors, d.needsSummary = wire.Encode(batch), watermarks, d.needsSummary || !isWhole
+			return
+		}
+		if batch != nil {
+			m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, batch))
+		}
 	}
-	if recipient.isPushing && (!isWhole || recipient.deferral.needsSummary) {
+	if recipient.isPushing && (!isWhole || d.needsSummary) {
 		m.sendSummary(recipient, &pb.RoomSummary{Marks: r.encodeWatermarks()}, forwardedRenewalCache{})
 	}
 	m.endDeferral(recipient)
 }
 
-// endDeferral must follow the messages that have or name the deferred events.
+// endDeferral must follow the messages that have or name the deferred events. It abandons a fragmented batch.
 func (m DeferredPushes) endDeferral(recipient *Origin) {
 	if recipient.deferral.hasLeave {
 		m.sendDeferredLeaves(recipient, nil)

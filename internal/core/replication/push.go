@@ -88,7 +88,9 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			remote.needsControlEvents = false
 		}
 		if isAnswer && mayRead {
-			m.sendOwnEntries(remote, remote.request[m.self.Name], applicable)
+			if batch, _ := m.readOwnEntries(remote, remote.request[m.self.Name], applicable); batch != nil {
+				m.SendToPeer(remote.Peer, NewEventsMessage(r.ID, batch))
+			}
 			remote.request = nil
 		}
 		switch {
@@ -234,10 +236,10 @@ func (r *Room) listControlCursors(recipient *Origin, watermarks map[string][]str
 	return cursors
 }
 
-// sendOwnEntries brings the peer up to date with this server's call entries, at a cost set by the
+// readOwnEntries returns nil, or what brings the peer up to date with this server's call entries, at a cost set by the
 // live members and not by history. Only the origin may send a checkpoint: anyone else could use one
-// to hide a leave. pushed has the events that precede the answer in its batch. It reports whether it has sent each missing event.
-func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermark, pushed []*event.Event) (isWhole bool) {
+// to hide a leave. pushed has the events that precede the answer in its batch. isWhole is set if it has each missing event.
+func (m *Machine) readOwnEntries(recipient *Origin, watermarks []stream.Watermark, pushed []*event.Event) (_ *pb.EventBatch, isWhole bool) {
 	r := recipient.Room
 	var cursors []stream.Watermark
 	var missingCount uint64
@@ -260,7 +262,7 @@ func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermar
 	}
 	switch {
 	case missingCount == 0:
-		return true
+		return nil, true
 	case missingCount <= uint64(2*r.Own.Entries.CountEntries()+CheckpointThreshold) && !slices.ContainsFunc(cursors, r.hasDeletionAfter):
 		batch.Events, batch.Checkpoint = m.readEvents(recipient, cursors, MaxAnswerSize), nil
 	default:
@@ -272,8 +274,7 @@ func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermar
 		}
 		m.chargeWork(recipient.Peer, len(batch.Events))
 	}
-	m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, batch))
-	return batch.Checkpoint == nil && uint64(len(batch.Events)) >= missingCount
+	return batch, batch.Checkpoint == nil && uint64(len(batch.Events)) >= missingCount
 }
 
 // readEvents returns about sizeLimit bytes of the events after each cursor, charged to the reader.

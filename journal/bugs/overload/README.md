@@ -9,6 +9,7 @@
 - [A joiner of a paused server took its two pending dials for an overload](joiner-backs-off-after-a-pause.md)
 - [A joiner waited for a minute after an overload (K28)](joiner-waits-after-an-overload.md)
 - [A member within the key rate limit muted another sender](key-flood.md)
+- [On a thin link, a large room's catch-up expired every live member of its server](large-turn-blocks-renewals.md)
 - [The last joiners of a burst had no answer after 10 s](late-retry-hint-after-a-burst.md)
 - [An account's `Leave` messages had no rate limit](leave-flood.md)
 - [Three nodes accepted three times an account's connections](nodes-connection-limit-per-node.md)

@@ -24,3 +24,4 @@
 | [restrictions-review](restrictions-review.md) | A review of durable bans and silences, the unsaved answer, and the tests that they changed |
 | [media-review](media-review.md) | Review of the mutes, LiveKit's frames and devices, and the SDKs' lobbies |
 | [rights-review](rights-review.md) | A review of final reasons, ended rights, closed notices and shares, and the tests that they changed |
+| [backlog-and-copies-review](backlog-and-copies-review.md) | Review of backlogs, slow disks, panics, two copies of a server, and the refusal of release 0.3 |

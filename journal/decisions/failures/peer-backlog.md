@@ -19,6 +19,8 @@ A likely cause, which is untested, is that the fetch of the deferred history tak
 | The origin runs release 0.4 | No removal, and a lockout of 10.0 s. The link was replaced three times in 50 s, and 225 frames failed (P5) |
 | The receiver runs release 0.4 | Its faults remain: keys were used up to 20 s after the bans, and it removed the live members. Its credit comes only after each 2 MiB, which is over 10 s of its work |
 
+A [review](../checking/backlog-and-copies-review.md) found that one turn of a large room [broke invariant 2](../../bugs/overload/large-turn-blocks-renewals.md), so such a turn is now sent in fragments.
+
 ## Rejected
 
 | Option | Why not |

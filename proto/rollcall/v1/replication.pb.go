@@ -109,6 +109,7 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_SummaryReminder
 	//	*ReplicationMessage_Grants
 	//	*ReplicationMessage_DeferredLeaves
+	//	*ReplicationMessage_EventFragment
 	//	*ReplicationMessage_ControlRequest
 	//	*ReplicationMessage_HasMoreControlEvents
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
@@ -414,6 +415,15 @@ func (x *ReplicationMessage) GetDeferredLeaves() *DeferredLeaves {
 	return nil
 }
 
+func (x *ReplicationMessage) GetEventFragment() *EventFragment {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_EventFragment); ok {
+			return x.EventFragment
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetControlRequest() *HistoryRequest {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicationMessage_ControlRequest); ok {
@@ -566,8 +576,12 @@ type ReplicationMessage_Grants struct {
 }
 
 type ReplicationMessage_DeferredLeaves struct {
-	// This and the next two need protocol version 2.
+	// This and the next three need protocol version 2.
 	DeferredLeaves *DeferredLeaves `protobuf:"bytes,100,opt,name=deferred_leaves,json=deferredLeaves,proto3,oneof"`
+}
+
+type ReplicationMessage_EventFragment struct {
+	EventFragment *EventFragment `protobuf:"bytes,195,opt,name=event_fragment,json=eventFragment,proto3,oneof"`
 }
 
 type ReplicationMessage_ControlRequest struct {
@@ -635,6 +649,8 @@ func (*ReplicationMessage_SummaryReminder) isReplicationMessage_Body() {}
 func (*ReplicationMessage_Grants) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_DeferredLeaves) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_EventFragment) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_ControlRequest) isReplicationMessage_Body() {}
 
@@ -767,6 +783,68 @@ func (x *GrantMessage) GetEvents() []*SignedEvent {
 	return nil
 }
 
+// EventFragment is a part of an encoded EventBatch, which the last one delivers as `events`. Other messages may come between
+// the parts, but no part of another batch. An offset of zero discards an unfinished batch.
+type EventFragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast        bool                   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventFragment) Reset() {
+	*x = EventFragment{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventFragment) ProtoMessage() {}
+
+func (x *EventFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventFragment.ProtoReflect.Descriptor instead.
+func (*EventFragment) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EventFragment) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *EventFragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *EventFragment) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 // DeferredLeaves names leaves that the sender holds back, because the receiver is behind. From then on, renewals admit no entry
 // to the room, and cover only the other shown ones.
 type DeferredLeaves struct {
@@ -779,7 +857,7 @@ type DeferredLeaves struct {
 
 func (x *DeferredLeaves) Reset() {
 	*x = DeferredLeaves{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +869,7 @@ func (x *DeferredLeaves) String() string {
 func (*DeferredLeaves) ProtoMessage() {}
 
 func (x *DeferredLeaves) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +882,7 @@ func (x *DeferredLeaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredLeaves.ProtoReflect.Descriptor instead.
 func (*DeferredLeaves) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeferredLeaves) GetMembershipIds() [][]byte {
@@ -832,7 +910,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +922,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +935,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EventBatch) GetEvents() []*SignedEvent {
@@ -916,7 +994,7 @@ type StreamDeletion struct {
 
 func (x *StreamDeletion) Reset() {
 	*x = StreamDeletion{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1006,7 @@ func (x *StreamDeletion) String() string {
 func (*StreamDeletion) ProtoMessage() {}
 
 func (x *StreamDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1019,7 @@ func (x *StreamDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDeletion.ProtoReflect.Descriptor instead.
 func (*StreamDeletion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamDeletion) GetAnchor() *StreamMark {
@@ -1008,7 +1086,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1098,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1111,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Erasure) GetUserHash() []byte {
@@ -1112,7 +1190,7 @@ type StreamMark struct {
 
 func (x *StreamMark) Reset() {
 	*x = StreamMark{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1202,7 @@ func (x *StreamMark) String() string {
 func (*StreamMark) ProtoMessage() {}
 
 func (x *StreamMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1215,7 @@ func (x *StreamMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMark.ProtoReflect.Descriptor instead.
 func (*StreamMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamMark) GetOrigin() string {
@@ -1217,7 +1295,7 @@ type RoomSummary struct {
 
 func (x *RoomSummary) Reset() {
 	*x = RoomSummary{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1307,7 @@ func (x *RoomSummary) String() string {
 func (*RoomSummary) ProtoMessage() {}
 
 func (x *RoomSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1320,7 @@ func (x *RoomSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomSummary.ProtoReflect.Descriptor instead.
 func (*RoomSummary) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RoomSummary) GetMarks() []*StreamMark {
@@ -1345,7 +1423,7 @@ type SummaryChanges struct {
 
 func (x *SummaryChanges) Reset() {
 	*x = SummaryChanges{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1435,7 @@ func (x *SummaryChanges) String() string {
 func (*SummaryChanges) ProtoMessage() {}
 
 func (x *SummaryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1448,7 @@ func (x *SummaryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryChanges.ProtoReflect.Descriptor instead.
 func (*SummaryChanges) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SummaryChanges) GetMarks() []*StreamMark {
@@ -1425,7 +1503,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1515,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1528,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Renewal) GetAsOfUs() int64 {
@@ -1519,7 +1597,7 @@ type Absences struct {
 
 func (x *Absences) Reset() {
 	*x = Absences{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1609,7 @@ func (x *Absences) String() string {
 func (*Absences) ProtoMessage() {}
 
 func (x *Absences) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1622,7 @@ func (x *Absences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absences.ProtoReflect.Descriptor instead.
 func (*Absences) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Absences) GetOverduePrefixes() []uint64 {
@@ -1584,7 +1662,7 @@ type SignedRenewal struct {
 
 func (x *SignedRenewal) Reset() {
 	*x = SignedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1674,7 @@ func (x *SignedRenewal) String() string {
 func (*SignedRenewal) ProtoMessage() {}
 
 func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1687,7 @@ func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRenewal.ProtoReflect.Descriptor instead.
 func (*SignedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SignedRenewal) GetOrigin() string {
@@ -1664,7 +1742,7 @@ type ForwardedRenewal struct {
 
 func (x *ForwardedRenewal) Reset() {
 	*x = ForwardedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1754,7 @@ func (x *ForwardedRenewal) String() string {
 func (*ForwardedRenewal) ProtoMessage() {}
 
 func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1767,7 @@ func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRenewal.ProtoReflect.Descriptor instead.
 func (*ForwardedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForwardedRenewal) GetSignedRenewal() *SignedRenewal {
@@ -1733,7 +1811,7 @@ type RoomOffer struct {
 
 func (x *RoomOffer) Reset() {
 	*x = RoomOffer{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1823,7 @@ func (x *RoomOffer) String() string {
 func (*RoomOffer) ProtoMessage() {}
 
 func (x *RoomOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1836,7 @@ func (x *RoomOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOffer.ProtoReflect.Descriptor instead.
 func (*RoomOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RoomOffer) GetRoomHash() []byte {
@@ -1794,7 +1872,7 @@ type RoomListRequest struct {
 
 func (x *RoomListRequest) Reset() {
 	*x = RoomListRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1884,7 @@ func (x *RoomListRequest) String() string {
 func (*RoomListRequest) ProtoMessage() {}
 
 func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1897,7 @@ func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListRequest.ProtoReflect.Descriptor instead.
 func (*RoomListRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoomListRequest) GetFirstRoomHash() []byte {
@@ -1842,7 +1920,7 @@ type RoomListPage struct {
 
 func (x *RoomListPage) Reset() {
 	*x = RoomListPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1932,7 @@ func (x *RoomListPage) String() string {
 func (*RoomListPage) ProtoMessage() {}
 
 func (x *RoomListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1945,7 @@ func (x *RoomListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListPage.ProtoReflect.Descriptor instead.
 func (*RoomListPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RoomListPage) GetFirstRoomHash() []byte {
@@ -1903,7 +1981,7 @@ type RoomDigest struct {
 
 func (x *RoomDigest) Reset() {
 	*x = RoomDigest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1993,7 @@ func (x *RoomDigest) String() string {
 func (*RoomDigest) ProtoMessage() {}
 
 func (x *RoomDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2006,7 @@ func (x *RoomDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomDigest.ProtoReflect.Descriptor instead.
 func (*RoomDigest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoomDigest) GetRoomId() string {
@@ -1957,7 +2035,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2047,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2060,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HistoryRequest) GetCursors() []*StreamMark {
@@ -2010,7 +2088,7 @@ type ParentRequest struct {
 
 func (x *ParentRequest) Reset() {
 	*x = ParentRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2100,7 @@ func (x *ParentRequest) String() string {
 func (*ParentRequest) ProtoMessage() {}
 
 func (x *ParentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2113,7 @@ func (x *ParentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentRequest.ProtoReflect.Descriptor instead.
 func (*ParentRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ParentRequest) GetEventIds() [][]byte {
@@ -2060,7 +2138,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2150,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2163,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProofRequest) GetEventIds() [][]byte {
@@ -2135,7 +2213,7 @@ type ProofPage struct {
 
 func (x *ProofPage) Reset() {
 	*x = ProofPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2225,7 @@ func (x *ProofPage) String() string {
 func (*ProofPage) ProtoMessage() {}
 
 func (x *ProofPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2238,7 @@ func (x *ProofPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofPage.ProtoReflect.Descriptor instead.
 func (*ProofPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProofPage) GetLinks() []*ProofLink {
@@ -2214,7 +2292,7 @@ type ProofLink struct {
 
 func (x *ProofLink) Reset() {
 	*x = ProofLink{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2304,7 @@ func (x *ProofLink) String() string {
 func (*ProofLink) ProtoMessage() {}
 
 func (x *ProofLink) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2317,7 @@ func (x *ProofLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofLink.ProtoReflect.Descriptor instead.
 func (*ProofLink) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProofLink) GetEvent() *SignedEvent {
@@ -2274,7 +2352,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2364,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2377,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -2349,7 +2427,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2439,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2452,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -2487,7 +2565,7 @@ type WriteValue struct {
 
 func (x *WriteValue) Reset() {
 	*x = WriteValue{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2577,7 @@ func (x *WriteValue) String() string {
 func (*WriteValue) ProtoMessage() {}
 
 func (x *WriteValue) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2590,7 @@ func (x *WriteValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteValue.ProtoReflect.Descriptor instead.
 func (*WriteValue) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WriteValue) GetDigest() []byte {
@@ -2549,7 +2627,7 @@ type FetchMarker struct {
 
 func (x *FetchMarker) Reset() {
 	*x = FetchMarker{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2639,7 @@ func (x *FetchMarker) String() string {
 func (*FetchMarker) ProtoMessage() {}
 
 func (x *FetchMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2652,7 @@ func (x *FetchMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchMarker.ProtoReflect.Descriptor instead.
 func (*FetchMarker) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FetchMarker) GetRoomId() string {
@@ -2631,7 +2709,7 @@ type ReadableRange struct {
 
 func (x *ReadableRange) Reset() {
 	*x = ReadableRange{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2721,7 @@ func (x *ReadableRange) String() string {
 func (*ReadableRange) ProtoMessage() {}
 
 func (x *ReadableRange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2734,7 @@ func (x *ReadableRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadableRange.ProtoReflect.Descriptor instead.
 func (*ReadableRange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadableRange) GetRoomId() string {
@@ -2691,7 +2769,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2781,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2794,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -2769,7 +2847,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2859,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2872,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -2894,7 +2972,7 @@ type FirstJoin struct {
 
 func (x *FirstJoin) Reset() {
 	*x = FirstJoin{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2984,7 @@ func (x *FirstJoin) String() string {
 func (*FirstJoin) ProtoMessage() {}
 
 func (x *FirstJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +2997,7 @@ func (x *FirstJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstJoin.ProtoReflect.Descriptor instead.
 func (*FirstJoin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FirstJoin) GetPrecedingEventIds() [][]byte {
@@ -2949,7 +3027,7 @@ type OperatorRemoval struct {
 
 func (x *OperatorRemoval) Reset() {
 	*x = OperatorRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3039,7 @@ func (x *OperatorRemoval) String() string {
 func (*OperatorRemoval) ProtoMessage() {}
 
 func (x *OperatorRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3052,7 @@ func (x *OperatorRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorRemoval.ProtoReflect.Descriptor instead.
 func (*OperatorRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OperatorRemoval) GetTargetPrefix() uint64 {
@@ -3013,7 +3091,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3103,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3116,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -3105,7 +3183,7 @@ type JoinTimes struct {
 
 func (x *JoinTimes) Reset() {
 	*x = JoinTimes{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3195,7 @@ func (x *JoinTimes) String() string {
 func (*JoinTimes) ProtoMessage() {}
 
 func (x *JoinTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3208,7 @@ func (x *JoinTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinTimes.ProtoReflect.Descriptor instead.
 func (*JoinTimes) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *JoinTimes) GetEarliestRequestElapsedUs() int64 {
@@ -3180,7 +3258,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3270,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3283,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -3261,7 +3339,7 @@ type PendingRemoval struct {
 
 func (x *PendingRemoval) Reset() {
 	*x = PendingRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3351,7 @@ func (x *PendingRemoval) String() string {
 func (*PendingRemoval) ProtoMessage() {}
 
 func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3364,7 @@ func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRemoval.ProtoReflect.Descriptor instead.
 func (*PendingRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PendingRemoval) GetRoomId() string {
@@ -3357,7 +3435,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3447,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[37]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3460,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -3460,7 +3538,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[38]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3550,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[38]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3563,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{38}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -3510,7 +3588,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10ReplicationFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\x12/\n" +
 	"\x11elapsed_offset_us\x18\x02 \x01(\x12H\x00R\x0felapsedOffsetUs\x88\x01\x01B\x14\n" +
-	"\x12_elapsed_offset_us\"\xd7\x0e\n" +
+	"\x12_elapsed_offset_us\"\x9d\x0f\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -3542,7 +3620,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x06knocks\x182 \x01(\v2\x19.rollcall.v1.KnockMessageH\x00R\x06knocks\x12+\n" +
 	"\x10summary_reminder\x18= \x01(\bH\x00R\x0fsummaryReminder\x123\n" +
 	"\x06grants\x18n \x01(\v2\x19.rollcall.v1.GrantMessageH\x00R\x06grants\x12F\n" +
-	"\x0fdeferred_leaves\x18d \x01(\v2\x1b.rollcall.v1.DeferredLeavesH\x00R\x0edeferredLeaves\x12F\n" +
+	"\x0fdeferred_leaves\x18d \x01(\v2\x1b.rollcall.v1.DeferredLeavesH\x00R\x0edeferredLeaves\x12D\n" +
+	"\x0eevent_fragment\x18\xc3\x01 \x01(\v2\x1a.rollcall.v1.EventFragmentH\x00R\reventFragment\x12F\n" +
 	"\x0fcontrol_request\x18e \x01(\v2\x1b.rollcall.v1.HistoryRequestH\x00R\x0econtrolRequest\x127\n" +
 	"\x17has_more_control_events\x18f \x01(\bH\x00R\x14hasMoreControlEvents\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
@@ -3554,7 +3633,11 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10offered_prefixes\x18\x01 \x03(\x06R\x0fofferedPrefixes\x12-\n" +
 	"\x12requested_prefixes\x18\x02 \x03(\x06R\x11requestedPrefixes\x12\x1b\n" +
 	"\tis_answer\x18\x03 \x01(\bR\bisAnswer\x120\n" +
-	"\x06events\x18\x04 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\"7\n" +
+	"\x06events\x18\x04 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\"T\n" +
+	"\rEventFragment\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"7\n" +
 	"\x0eDeferredLeaves\x12%\n" +
 	"\x0emembership_ids\x18\x01 \x03(\fR\rmembershipIds\"\x8c\x02\n" +
 	"\n" +
@@ -3798,134 +3881,136 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
 	(*Introduction)(nil),       // 2: rollcall.v1.Introduction
 	(*GrantMessage)(nil),       // 3: rollcall.v1.GrantMessage
-	(*DeferredLeaves)(nil),     // 4: rollcall.v1.DeferredLeaves
-	(*EventBatch)(nil),         // 5: rollcall.v1.EventBatch
-	(*StreamDeletion)(nil),     // 6: rollcall.v1.StreamDeletion
-	(*Erasure)(nil),            // 7: rollcall.v1.Erasure
-	(*StreamMark)(nil),         // 8: rollcall.v1.StreamMark
-	(*RoomSummary)(nil),        // 9: rollcall.v1.RoomSummary
-	(*SummaryChanges)(nil),     // 10: rollcall.v1.SummaryChanges
-	(*Renewal)(nil),            // 11: rollcall.v1.Renewal
-	(*Absences)(nil),           // 12: rollcall.v1.Absences
-	(*SignedRenewal)(nil),      // 13: rollcall.v1.SignedRenewal
-	(*ForwardedRenewal)(nil),   // 14: rollcall.v1.ForwardedRenewal
-	(*RoomOffer)(nil),          // 15: rollcall.v1.RoomOffer
-	(*RoomListRequest)(nil),    // 16: rollcall.v1.RoomListRequest
-	(*RoomListPage)(nil),       // 17: rollcall.v1.RoomListPage
-	(*RoomDigest)(nil),         // 18: rollcall.v1.RoomDigest
-	(*HistoryRequest)(nil),     // 19: rollcall.v1.HistoryRequest
-	(*ParentRequest)(nil),      // 20: rollcall.v1.ParentRequest
-	(*ProofRequest)(nil),       // 21: rollcall.v1.ProofRequest
-	(*ProofPage)(nil),          // 22: rollcall.v1.ProofPage
-	(*ProofLink)(nil),          // 23: rollcall.v1.ProofLink
-	(*RosterReport)(nil),       // 24: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 25: rollcall.v1.LogRecord
-	(*WriteValue)(nil),         // 26: rollcall.v1.WriteValue
-	(*FetchMarker)(nil),        // 27: rollcall.v1.FetchMarker
-	(*ReadableRange)(nil),      // 28: rollcall.v1.ReadableRange
-	(*LocalTombstone)(nil),     // 29: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 30: rollcall.v1.Expiry
-	(*FirstJoin)(nil),          // 31: rollcall.v1.FirstJoin
-	(*OperatorRemoval)(nil),    // 32: rollcall.v1.OperatorRemoval
-	(*JoinRecord)(nil),         // 33: rollcall.v1.JoinRecord
-	(*JoinTimes)(nil),          // 34: rollcall.v1.JoinTimes
-	(*LastRemoval)(nil),        // 35: rollcall.v1.LastRemoval
-	(*PendingRemoval)(nil),     // 36: rollcall.v1.PendingRemoval
-	(*AccessRule)(nil),         // 37: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 38: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 39: rollcall.v1.Error
-	(*NoticeMessage)(nil),      // 40: rollcall.v1.NoticeMessage
-	(*KnockMessage)(nil),       // 41: rollcall.v1.KnockMessage
-	(*SignedEvent)(nil),        // 42: rollcall.v1.SignedEvent
-	(*GuestLinkRecord)(nil),    // 43: rollcall.v1.GuestLinkRecord
-	(*DecisionRecord)(nil),     // 44: rollcall.v1.DecisionRecord
-	(*ClosedNotice)(nil),       // 45: rollcall.v1.ClosedNotice
-	(LeaveReason)(0),           // 46: rollcall.v1.LeaveReason
+	(*EventFragment)(nil),      // 4: rollcall.v1.EventFragment
+	(*DeferredLeaves)(nil),     // 5: rollcall.v1.DeferredLeaves
+	(*EventBatch)(nil),         // 6: rollcall.v1.EventBatch
+	(*StreamDeletion)(nil),     // 7: rollcall.v1.StreamDeletion
+	(*Erasure)(nil),            // 8: rollcall.v1.Erasure
+	(*StreamMark)(nil),         // 9: rollcall.v1.StreamMark
+	(*RoomSummary)(nil),        // 10: rollcall.v1.RoomSummary
+	(*SummaryChanges)(nil),     // 11: rollcall.v1.SummaryChanges
+	(*Renewal)(nil),            // 12: rollcall.v1.Renewal
+	(*Absences)(nil),           // 13: rollcall.v1.Absences
+	(*SignedRenewal)(nil),      // 14: rollcall.v1.SignedRenewal
+	(*ForwardedRenewal)(nil),   // 15: rollcall.v1.ForwardedRenewal
+	(*RoomOffer)(nil),          // 16: rollcall.v1.RoomOffer
+	(*RoomListRequest)(nil),    // 17: rollcall.v1.RoomListRequest
+	(*RoomListPage)(nil),       // 18: rollcall.v1.RoomListPage
+	(*RoomDigest)(nil),         // 19: rollcall.v1.RoomDigest
+	(*HistoryRequest)(nil),     // 20: rollcall.v1.HistoryRequest
+	(*ParentRequest)(nil),      // 21: rollcall.v1.ParentRequest
+	(*ProofRequest)(nil),       // 22: rollcall.v1.ProofRequest
+	(*ProofPage)(nil),          // 23: rollcall.v1.ProofPage
+	(*ProofLink)(nil),          // 24: rollcall.v1.ProofLink
+	(*RosterReport)(nil),       // 25: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 26: rollcall.v1.LogRecord
+	(*WriteValue)(nil),         // 27: rollcall.v1.WriteValue
+	(*FetchMarker)(nil),        // 28: rollcall.v1.FetchMarker
+	(*ReadableRange)(nil),      // 29: rollcall.v1.ReadableRange
+	(*LocalTombstone)(nil),     // 30: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 31: rollcall.v1.Expiry
+	(*FirstJoin)(nil),          // 32: rollcall.v1.FirstJoin
+	(*OperatorRemoval)(nil),    // 33: rollcall.v1.OperatorRemoval
+	(*JoinRecord)(nil),         // 34: rollcall.v1.JoinRecord
+	(*JoinTimes)(nil),          // 35: rollcall.v1.JoinTimes
+	(*LastRemoval)(nil),        // 36: rollcall.v1.LastRemoval
+	(*PendingRemoval)(nil),     // 37: rollcall.v1.PendingRemoval
+	(*AccessRule)(nil),         // 38: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 39: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 40: rollcall.v1.Error
+	(*NoticeMessage)(nil),      // 41: rollcall.v1.NoticeMessage
+	(*KnockMessage)(nil),       // 42: rollcall.v1.KnockMessage
+	(*SignedEvent)(nil),        // 43: rollcall.v1.SignedEvent
+	(*GuestLinkRecord)(nil),    // 44: rollcall.v1.GuestLinkRecord
+	(*DecisionRecord)(nil),     // 45: rollcall.v1.DecisionRecord
+	(*ClosedNotice)(nil),       // 46: rollcall.v1.ClosedNotice
+	(LeaveReason)(0),           // 47: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
-	5,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
-	9,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
-	11, // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	39, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
-	15, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
-	19, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
-	5,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	24, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
-	20, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
-	11, // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
-	21, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
-	22, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
-	11, // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
-	12, // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
-	16, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
-	17, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
-	10, // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
+	6,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
+	10, // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
+	12, // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
+	40, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	16, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
+	20, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
+	6,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
+	25, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	21, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
+	12, // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
+	22, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
+	23, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
+	12, // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
+	13, // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
+	17, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
+	18, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
+	11, // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	2,  // 18: rollcall.v1.ReplicationMessage.introduction:type_name -> rollcall.v1.Introduction
-	7,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
-	7,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	40, // 21: rollcall.v1.ReplicationMessage.notices:type_name -> rollcall.v1.NoticeMessage
-	41, // 22: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
+	8,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
+	8,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
+	41, // 21: rollcall.v1.ReplicationMessage.notices:type_name -> rollcall.v1.NoticeMessage
+	42, // 22: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
 	3,  // 23: rollcall.v1.ReplicationMessage.grants:type_name -> rollcall.v1.GrantMessage
-	4,  // 24: rollcall.v1.ReplicationMessage.deferred_leaves:type_name -> rollcall.v1.DeferredLeaves
-	19, // 25: rollcall.v1.ReplicationMessage.control_request:type_name -> rollcall.v1.HistoryRequest
-	8,  // 26: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
-	42, // 27: rollcall.v1.GrantMessage.events:type_name -> rollcall.v1.SignedEvent
-	42, // 28: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	8,  // 29: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	6,  // 30: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
-	8,  // 31: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
-	8,  // 32: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
-	8,  // 33: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	14, // 34: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	12, // 35: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	27, // 36: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	8,  // 37: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
-	27, // 38: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	13, // 39: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	13, // 40: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	18, // 41: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
-	8,  // 42: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	23, // 43: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	42, // 44: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	42, // 45: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	37, // 46: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	29, // 47: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	30, // 48: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	33, // 49: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	6,  // 50: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	7,  // 51: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	27, // 52: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	26, // 53: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
-	28, // 54: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
-	43, // 55: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
-	44, // 56: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
-	45, // 57: rollcall.v1.LogRecord.closed_notices:type_name -> rollcall.v1.ClosedNotice
-	8,  // 58: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	8,  // 59: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	46, // 60: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	31, // 61: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	33, // 62: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
-	32, // 63: rollcall.v1.Expiry.operator_removals:type_name -> rollcall.v1.OperatorRemoval
-	30, // 64: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	31, // 65: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	34, // 66: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
-	46, // 67: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	26, // 68: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	35, // 69: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	35, // 70: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
-	38, // 71: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	5,  // 24: rollcall.v1.ReplicationMessage.deferred_leaves:type_name -> rollcall.v1.DeferredLeaves
+	4,  // 25: rollcall.v1.ReplicationMessage.event_fragment:type_name -> rollcall.v1.EventFragment
+	20, // 26: rollcall.v1.ReplicationMessage.control_request:type_name -> rollcall.v1.HistoryRequest
+	9,  // 27: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
+	43, // 28: rollcall.v1.GrantMessage.events:type_name -> rollcall.v1.SignedEvent
+	43, // 29: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	9,  // 30: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	7,  // 31: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
+	9,  // 32: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
+	9,  // 33: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	9,  // 34: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	15, // 35: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	13, // 36: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	28, // 37: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	9,  // 38: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
+	28, // 39: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	14, // 40: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	14, // 41: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	19, // 42: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	9,  // 43: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	24, // 44: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	43, // 45: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	43, // 46: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	38, // 47: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	30, // 48: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	31, // 49: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	34, // 50: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	7,  // 51: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	8,  // 52: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	28, // 53: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	27, // 54: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
+	29, // 55: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
+	44, // 56: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
+	45, // 57: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
+	46, // 58: rollcall.v1.LogRecord.closed_notices:type_name -> rollcall.v1.ClosedNotice
+	9,  // 59: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	9,  // 60: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
+	47, // 61: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	32, // 62: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	34, // 63: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	33, // 64: rollcall.v1.Expiry.operator_removals:type_name -> rollcall.v1.OperatorRemoval
+	31, // 65: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	32, // 66: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	35, // 67: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
+	47, // 68: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	27, // 69: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	36, // 70: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	36, // 71: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
+	39, // 72: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3967,17 +4052,18 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_SummaryReminder)(nil),
 		(*ReplicationMessage_Grants)(nil),
 		(*ReplicationMessage_DeferredLeaves)(nil),
+		(*ReplicationMessage_EventFragment)(nil),
 		(*ReplicationMessage_ControlRequest)(nil),
 		(*ReplicationMessage_HasMoreControlEvents)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[37].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
