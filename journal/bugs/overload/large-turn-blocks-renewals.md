@@ -15,7 +15,8 @@ The allowance divides a credit by the time for which it was due.
 | --- | --- | --- |
 | Before | 1,006 | 406 |
 | Only the allowance corrected | 1,005 | 454 |
-| Both changes | 0 | 3 |
+| Both changes, twice | 0 | 3 and 13 |
+| Before, without the updates | 0 | 0 |
 
 **Wrong guess.** The allowance looked like the whole cause.
 

@@ -6,7 +6,7 @@ A model that wrote none of these changes read them, and ran unchanged processes 
 | --- | --- |
 | A receiver with a tenth of a core, 1,900 updates a second, churn, bans and removals | No ghost, wrongful removal or lost event, and a lockout of 11.6 s. It shed its own joins, and showed 23 joins and leaves after over 5 s (P1) |
 | A call of 500 behind 512 kbit/s, with 400 updates a second, churn and bans | A lockout of 12.5 s, where release 0.4 had 55 s and removed 434 live members. Joins and leaves were late, and nine new devices were sent a leaver |
-| The same after the fix below | No such leaver, and 4 failed frames instead of 82. The call's joins still wait until the load ends (P1, P3) |
+| The same after the fix below, twice | No such leaver, and 4 and 70 failed frames instead of 82. The call's joins still wait until the load ends (P1, P3). The histories were equal once the cap had ended |
 | A call of 1,000 behind 256 kbit/s | [All live members expired](../../bugs/overload/large-turn-blocks-renewals.md). Fixed |
 | Three voters with fsyncs of 0.6 to 1.5 s, three killed leaders, a paused follower, and a kill of all | No lost event or wrong final roster, and a lockout of 13.9 s. Joins were late, and senders muted, without a majority. Joiners were sent leavers 12 times after one failover, which resembles a known issue |
 | A rolling upgrade of three nodes and a peer from release 0.4, and the rollback, under churn and bans | No violation |
