@@ -14,4 +14,4 @@ for capacity at the edge, where it would leave its connection unread.
 | A window of 128 unanswered joins for each edge | Measured in a prototype: all rejoined, and keep-alives waited 1.6 s. It failed when the edge was starved too. |
 | Delay a lease until the keep-alives before its deadline are applied | By reasoning: P2 leaves 7 s for that, and the wait was 21 s. Joins would still be refused. |
 
-**Not covered.** A resume on a new connection still waits behind its edge's joins, and that connection's keep-alives extend the lease only after it.
+**Not covered.** A resume on a new connection [still waits](../../../test/known-issues/resume-expires-behind-joins) behind its edge's joins, and that connection's keep-alives extend the lease only after it.
