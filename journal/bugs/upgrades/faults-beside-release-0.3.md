@@ -1,6 +1,6 @@
 # Promises broke beside a server or an SDK of release 0.3
 
-**Found by** the developers and by models acting as testers. Most were stated limits.
+**Found by** models acting as developers and as testers. Most were stated limits.
 
 | How it showed | Cause |
 | --- | --- |
