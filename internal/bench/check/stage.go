@@ -28,6 +28,8 @@ const (
 	IsSilenced
 	// AdmitsDirectly is true while the guest_rule is "direct".
 	AdmitsDirectly
+	// HasAdmission is written only as false, by each request that ends a guest's admission.
+	HasAdmission
 )
 
 // StageWrite is one effect of a moderator's request.
@@ -86,6 +88,16 @@ func (s *Stage) MayAdmitDirectly(guestID string, server int, requestedAt, served
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return !s.isCertain(AdmitsDirectly, false, StageFrame{SenderUserID: guestID, ReceiverServer: server, SentAt: requestedAt, ReceivedAt: servedAt})
+}
+
+// HasLostAdmission reports whether a request that began after enteredAt has ended the admission of guestID, and server must have had
+// that during a join from requestedAt to servedAt.
+func (s *Stage) HasLostAdmission(guestID string, server int, enteredAt, requestedAt, servedAt time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.requests, func(request StageRequest) bool {
+		return request.RequestedAt > enteredAt && request.hasWrite(HasAdmission, false, guestID) && s.isDurable(&request, servedAt) && s.hasReached(&request, server, requestedAt)
+	})
 }
 
 // Finish judges the frames. A check is a frame whose sender's right was certain.

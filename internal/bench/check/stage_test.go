@@ -96,3 +96,31 @@ func TestDirectAdmissionEndsTenSecondsAfterTheRuleDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAdmissionIsLostTenSecondsAfterALaterEnding(t *testing.T) {
+	const guestID, enteredAt = "@=guest-1:b", 20 * time.Second
+	receipt := &pb.Receipt{IsMirrored: true}
+	for name, test := range map[string]struct {
+		targetID            string
+		receipt             *pb.Receipt
+		endedAt, rejoinedAt time.Duration
+		expected            bool
+	}{
+		"its removal":             {guestID, receipt, 21 * time.Second, 31 * time.Second, true},
+		"an ending for all":       {"", receipt, 21 * time.Second, 31 * time.Second, true},
+		"within the limit":        {guestID, receipt, 21 * time.Second, 30 * time.Second, false},
+		"before the entry":        {guestID, receipt, 19 * time.Second, time.Minute, false},
+		"another guest's removal": {"@=guest-2:b", receipt, 21 * time.Second, time.Minute, false},
+		"the request failed":      {guestID, nil, 21 * time.Second, time.Minute, false},
+	} {
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 3})
+		if err != nil {
+			t.Fatal(err)
+		}
+		stage := NewStage(timeline)
+		stage.RecordRequest(StageRequest{RequestedAt: test.endedAt - time.Millisecond, FinishedAt: test.endedAt, Receipt: test.receipt, Writes: []StageWrite{{Fact: HasAdmission, UserID: test.targetID}}})
+		if actual := stage.HasLostAdmission(guestID, 1, enteredAt, test.rejoinedAt, test.rejoinedAt+time.Second); actual != test.expected {
+			t.Errorf("%s: HasLostAdmission returned %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
@@ -14,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 var guestActions = []hallAction{
@@ -171,16 +173,17 @@ func decideRandomKnocks(h *townHall, random *rand.Rand, isAdmission bool) {
 // banRandomGuest bans or kicks. A guest cannot return from either.
 func banRandomGuest(h *townHall, random *rand.Rand) {
 	if guest := selectLocked(&h.guests, random, &h.guests.guests); guest != nil {
-		ctx, cancel := h.newRequestContext()
-		defer cancel()
 		h.guests.update(func() { guest.mayBeBanned = true })
-		var response interface{ GetReceipt() *pb.Receipt }
-		if rooms := selectRandom(random, h.moderators).services.Rooms; random.IntN(3) > 0 {
-			response, _ = rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: h.roomID, UserId: guest.id})
-		} else {
-			response, _ = rooms.KickUser(ctx, &pb.KickUserRequest{RoomId: h.roomID, UserId: guest.id})
-		}
-		h.guests.update(func() { guest.isBanned = guest.isBanned || response.GetReceipt().GetIsMirrored() })
+		h.moderate(random, func(ctx context.Context, services *client.Services) (*pb.Receipt, []check.StageWrite) {
+			var response interface{ GetReceipt() *pb.Receipt }
+			if random.IntN(3) > 0 {
+				response, _ = services.Rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: h.roomID, UserId: guest.id})
+			} else {
+				response, _ = services.Rooms.KickUser(ctx, &pb.KickUserRequest{RoomId: h.roomID, UserId: guest.id})
+			}
+			h.guests.update(func() { guest.isBanned = guest.isBanned || response.GetReceipt().GetIsMirrored() })
+			return response.GetReceipt(), []check.StageWrite{{Fact: check.HasAdmission, UserID: guest.id}}
+		})
 	}
 }
 
@@ -227,28 +230,88 @@ func lockAndUnlockRoom(h *townHall, random *rand.Rand) {
 	}
 }
 
+func (h *townHall) setGuestRule(random *rand.Rand, rule string) {
+	h.moderate(random, func(ctx context.Context, services *client.Services) (*pb.Receipt, []check.StageWrite) {
+		response, _ := services.Rooms.SetRoomSetting(ctx, &pb.SetRoomSettingRequest{RoomId: h.roomID, Name: "guest_rule", Value: rule})
+		writes := []check.StageWrite{{Fact: check.AdmitsDirectly, Value: rule == "direct"}}
+		if rule == "refused" {
+			writes = append(writes, check.StageWrite{Fact: check.HasAdmission})
+		}
+		return response.GetReceipt(), writes
+	})
+}
+
 func changeAndRestoreGuestRule(h *townHall, random *rand.Rand) {
 	for _, rule := range []string{selectRandom(random, []string{"direct", "refused", "refused"}), "knock"} {
-		h.moderate(random, func(ctx context.Context, services *client.Services) (*pb.Receipt, []check.StageWrite) {
-			response, _ := services.Rooms.SetRoomSetting(ctx, &pb.SetRoomSettingRequest{RoomId: h.roomID, Name: "guest_rule", Value: rule})
-			return response.GetReceipt(), []check.StageWrite{{Fact: check.AdmitsDirectly, Value: rule == "direct"}}
-		})
+		h.setGuestRule(random, rule)
 		time.Sleep(time.Duration(random.IntN(10_000)) * time.Millisecond)
 	}
 }
 
-// verifyDirectEntries checks P9 for each join that was served without a moderator's admission. A guest whom the guest rule has let in
-// stays admitted, and is in the result. It needs h.guests.mutex.
-func (h *townHall) verifyDirectEntries() (hasEntered map[*hallGuest]bool) {
-	hasEntered = map[*hallGuest]bool{}
+// verifyDirectEntries checks P9 for each join that was served without a moderator's admission, and for each guest who is in the call
+// without one. A guest whom the guest rule has let in stays admitted until a request ends that. It needs h.guests.mutex.
+func (h *townHall) verifyDirectEntries() {
+	enteredAtByGuest := map[*hallGuest]time.Duration{}
+	mayBeAdmitted := func(entry directEntry) bool {
+		enteredAt, hasEntered := enteredAtByGuest[entry.guest]
+		return hasEntered && !h.stage.HasLostAdmission(entry.guest.id, entry.guest.server, enteredAt, entry.requestedAt, entry.servedAt)
+	}
 	for _, entry := range h.guests.directEntries {
 		if h.stage.MayAdmitDirectly(entry.guest.id, entry.guest.server, entry.requestedAt, entry.servedAt) {
-			hasEntered[entry.guest] = true
-		} else if !hasEntered[entry.guest] {
+			enteredAtByGuest[entry.guest] = entry.servedAt
+		} else if !mayBeAdmitted(entry) {
 			h.Errorf("P9: nobody has admitted %s, whose join of %v got a roster or a key at %v", entry.guest.id, entry.requestedAt, entry.servedAt)
 		}
 	}
-	return hasEntered
+	now := h.Clock.GetElapsed()
+	for _, guest := range h.guests.guests {
+		if !guest.mayBeAdmitted && guest.device != nil && guest.device.GetState().Phase == client.Joined && !mayBeAdmitted(directEntry{guest, now, now}) {
+			h.Errorf("P9: nobody has admitted %s, who is in the call with the guest_rule knock", guest.id)
+		}
+	}
+}
+
+// A random schedule seldom ends the admission of a guest who has entered directly.
+func TestTownHallEndsDirectAdmissions(t *testing.T) {
+	slow.SkipIfShort(t)
+	t.Parallel()
+	for name, endAdmission := range map[string]func(*townHall, *rand.Rand, *hallGuest){
+		"removal": func(h *townHall, random *rand.Rand, guest *hallGuest) {
+			h.removeMember(random, func() string { return guest.id })
+		},
+		"call end": func(h *townHall, random *rand.Rand, _ *hallGuest) { closeAndOpenCall(h, random) },
+		"refusal of guests": func(h *townHall, random *rand.Rand, _ *hallGuest) {
+			h.setGuestRule(random, "refused")
+			h.setGuestRule(random, "knock")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := GenerateScenario(1, SingleDisk)
+			s.Faults = nil
+			simulateTownHall(t, s, nil, func(h *townHall, _ *check.Report) {
+				random, chair := rand.New(rand.NewPCG(1, 0)), guestFixture{h.fixture, h.moderators[0].services}
+				chair.changeJoinRule(pb.JoinRule_JOIN_RULE_PUBLIC)
+				h.setGuestRule(random, "direct")
+				time.Sleep(limits.ConvergenceTimeout)
+				guest := &hallGuest{knocker: chair.redeem(chair.createChairLink(), "direct")}
+				h.members.profiles.Store(guest.id, event.Profile{Name: guest.name, Kind: pb.MemberKind_MEMBER_KIND_GUEST})
+				appendLocked(&h.guests.mutex, &h.guests.guests, guest)
+				h.guests.visits.Go(func() { h.visitCall(guest) })
+				time.Sleep(limits.ConvergenceTimeout)
+				h.setGuestRule(random, "knock")
+				time.Sleep(hallSettleTimeout)
+				h.guests.update(func() {
+					if guest.device == nil || guest.device.GetState().Phase != client.Joined {
+						h.Errorf("%s has entered directly, and is not in the call with the guest_rule knock", guest.id)
+					}
+					h.verifyDirectEntries()
+				})
+				endAdmission(h, random, guest)
+				time.Sleep(hallSettleTimeout)
+				h.guests.update(h.verifyDirectEntries)
+			})
+		})
+	}
 }
 
 // verifyNewGuestsWait redeems a new link of each moderator.
@@ -273,11 +336,8 @@ func verifyFinalGuests(h *townHall) {
 	time.Sleep(limits.ConvergenceTimeout)
 	h.verifyNewGuestsWait(chair)
 	h.guests.update(func() {
-		hasEntered := h.verifyDirectEntries()
+		h.verifyDirectEntries()
 		for _, guest := range h.guests.guests {
-			if !guest.mayBeAdmitted && !hasEntered[guest] && guest.device != nil && guest.device.GetState().Phase == client.Joined {
-				h.Errorf("P9: nobody has admitted %s, who is in the call with the guest_rule knock", guest.id)
-			}
 			guest.mayBeAdmitted = true
 		}
 	})

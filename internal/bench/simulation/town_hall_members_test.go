@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -99,9 +101,15 @@ func presentRandomTicket(h *townHall, random *rand.Rand) {
 }
 
 func removeRandomMember(h *townHall, random *rand.Rand) {
-	ctx, cancel := h.newRequestContext()
-	defer cancel()
-	_, _ = selectRandom(random, h.moderators).services.Rooms.RemoveFromCall(ctx, &pb.RemoveFromCallRequest{RoomId: h.roomID, UserId: h.getUserID(h.selectDevice(random))})
+	h.removeMember(random, func() string { return h.getUserID(h.selectDevice(random)) })
+}
+
+func (h *townHall) removeMember(random *rand.Rand, selectUserID func() string) {
+	h.moderate(random, func(ctx context.Context, services *client.Services) (*pb.Receipt, []check.StageWrite) {
+		userID := selectUserID()
+		response, _ := services.Rooms.RemoveFromCall(ctx, &pb.RemoveFromCallRequest{RoomId: h.roomID, UserId: userID})
+		return response.GetReceipt(), []check.StageWrite{{Fact: check.HasAdmission, UserID: userID}}
+	})
 }
 
 // transferHall lets each moderator try a transfer to the other. Both stay moderators, so their grants and links must stay valid.

@@ -119,7 +119,7 @@ func setRandomSendLevel(h *townHall, random *rand.Rand) {
 func closeAndOpenCall(h *townHall, random *rand.Rand) {
 	h.moderate(random, func(ctx context.Context, services *client.Services) (*pb.Receipt, []check.StageWrite) {
 		response, _ := services.Rooms.EndCall(ctx, &pb.EndCallRequest{RoomId: h.roomID, ClosesCall: random.IntN(2) == 0})
-		return response.GetReceipt(), []check.StageWrite{{Fact: check.HasFloor}, {Fact: check.IsSilenced}}
+		return response.GetReceipt(), []check.StageWrite{{Fact: check.HasFloor}, {Fact: check.IsSilenced}, {Fact: check.HasAdmission}}
 	})
 	time.Sleep(time.Duration(random.IntN(8000)) * time.Millisecond)
 	h.moderate(random, func(ctx context.Context, services *client.Services) (*pb.Receipt, []check.StageWrite) {

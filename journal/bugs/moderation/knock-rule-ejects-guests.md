@@ -10,4 +10,4 @@
 
 **Cost.** A guest who enters on a server that is cut off from the change stays. Servers of release 0.4 still remove their own.
 
-**Test.** `TestKnockRuleKeepsTheGuestsWhoHaveEntered`. `TestEveryServerAppliesTheGuestRule` expected the removal, and now expects the stay. So do the town hall schedules, for a guest whose first entry the rule permitted.
+**Test.** `TestKnockRuleKeepsTheGuestsWhoHaveEntered`. `TestEveryServerAppliesTheGuestRule` expected the removal, and now expects the stay. So do the town hall schedules, for a guest whose first entry the rule permitted, [until a request ends its admission](../tests/direct-entry-excuses-later-joins.md).

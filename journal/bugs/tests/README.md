@@ -9,3 +9,4 @@
 - [The simulation's disk faults missed recycled write-ahead logs](simulated-faults-missed-recycled-logs.md)
 - [The checker excused a return after a ban had succeeded](return-after-a-saved-ban.md)
 - [Review of the tests that changed since version 0.2](test-review.md)
+- [One direct entry excused all later joins of a guest](direct-entry-excuses-later-joins.md)
