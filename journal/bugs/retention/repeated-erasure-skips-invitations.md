@@ -11,3 +11,4 @@
 **Cost.** Two reads for a repetition.
 
 **Test.** `TestRepetitionOfAnUnsavedErasureCoversALaterInvitation`.
+At commit d7decaca, which has the fix, all of 1,000 new seeds of `TestClosedNoticeSchedules` passed at the first attempt: 731000 to 731999, in batches of 20.
