@@ -11,4 +11,4 @@
 **Cost.** Two reads for a repetition.
 
 **Test.** `TestRepetitionOfAnUnsavedErasureCoversALaterInvitation`.
-At commit d7decaca, which has the fix, all of 1,000 new seeds of `TestClosedNoticeSchedules` passed at the first attempt: 731000 to 731999, in batches of 20.
+At commit d7decaca, which has the fix, all of 1,000 new seeds of `TestClosedNoticeSchedules` passed at the first attempt: 731000 to 731999, in batches of 20. So did 300 more, from 732000 on, at commit 2ff76d54, after a change to withdrawals.
