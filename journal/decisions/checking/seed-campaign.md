@@ -138,3 +138,20 @@ One seed of all 33 schedules costs about 115 core-seconds, and one of `TestNodeS
 Seed 8 of `TestLowThresholdSchedules` failed about one run in ten with `P3.member_missing`, once schedules drew past members. That schedule delays each step of a load by up to 100 ms, and a room with
 80 more members has that many more steps. Of 66 runs, all 9 failures had 7.5 to 8.8 s of injected delay in one load, and none of the 48 with under 7 s failed. The delays of a room's loads now add up to at most 6 s in one run of a core. Before past members were drawn, they reached 1.7 s in 16 seeds.
 A real load of over 7 s would break P3 after a restart in the same way.
+
+## Seeds from 900000
+
+These looked for regressions since release 0.4, for 28 minutes on four shared cores. Each of the 37 schedules ran 37 to 41 of the seeds 900000 to 900040, so **a fault of 1 in 100 seeds of one schedule could be missed**.
+A run is one seed of one test. The busy hour was not run.
+
+| Commit | Runs passed | Runs failed |
+| --- | --- | --- |
+| a787f15c | 301 | 0 |
+| Three drafts of df94069c, the last two with its stricter checker | 219 | 0 |
+| df94069c | 620 | 1 |
+| b4bd4307 | 308 | 0 |
+
+| Seed | Violation | In release 0.4 | Cause |
+| --- | --- | --- | --- |
+| Moderation 702, from another campaign | A kick lost to a concurrent invite | Passes | **Fixed.** [It was taken for a repetition](../../bugs/moderation/repetition-misses-an-unseen-change.md). |
+| Town hall outages 900019 | `speaker_refused`, in every repetition | Fails too | **Open.** The receivers' server was cut off, and they [kept an expired guest with its former role](../../../test/known-issues/expired-sender-keeps-its-role). Only the error is wrong, since they had no key. |
