@@ -126,6 +126,40 @@ func TestRenewalsAndLeaversPassTheTurnOfALargeRoom(t *testing.T) {
 	}
 }
 
+// P3: a checkpoint omits the events of a membership that has ended.
+func TestHistoryIsRefusedUntilTheEventsBelowADeferredCheckpointArrive(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID, devices := f.startCall(abc[:2])
+		link, request := f.getLink("a", "b"), &pb.ListEventsRequest{RoomId: roomID}
+		link.lacksAllowance.Store(true)
+		transient := f.servers["a"].join("transient", roomID)
+		for index := range 2 * replication.CheckpointThreshold {
+			devices[0].send(&pb.ClientMessage{RequestId: 3, Body: &pb.ClientMessage_Update{Update: &pb.Update{ApplicationData: fmt.Append(nil, index)}}})
+			time.Sleep(100 * time.Millisecond)
+		}
+		transient.leave()
+		time.Sleep(time.Second)
+
+		// The summary follows a fragmented checkpoint only after a further turn.
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool {
+				return message.GetHistoryPage() != nil || message.GetSummary() != nil
+			}
+		})
+		link.lacksAllowance.Store(false)
+		time.Sleep(3 * time.Second)
+		_, err := f.servers["b"].engine.ListRoomEvents(f.t.Context(), request)
+		expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has yet to fetch events from server a")
+
+		link.configure(func() { link.isDropped = nil })
+		time.Sleep(2 * time.Minute) // The dropped page is requested again after a minute.
+		expected := must(f.servers["a"].engine.ListRoomEvents(f.t.Context(), request)).Events
+		if events := must(f.servers["b"].engine.ListRoomEvents(f.t.Context(), request)).Events; len(events) != len(expected) {
+			t.Errorf("server b lists %d events, expected %d", len(events), len(expected))
+		}
+	})
+}
+
 // P2, P4: release 0.4 ignores a DeferredLeaves.
 func TestLeaveIsNotDeferredForAnEarlierProtocol(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {

@@ -178,7 +178,12 @@ func (m *Machine) ApplyCheckpoint(sender *Origin, watermarks []stream.Watermark,
 	}
 	m.detachOrigin(sender)
 	for _, watermark := range watermarks {
-		sender.Streams.Ensure(watermark.Stream).ApplyCheckpoint(watermark)
+		position := sender.Streams.Ensure(watermark.Stream)
+		position.ApplyCheckpoint(watermark)
+		if position.Complete < watermark.Complete {
+			// No push brings the events below a checkpoint, and no answer follows that of a deferred room.
+			m.addOffer(sender, historyOffer{stream: watermark.Stream, target: watermark.Complete, isBacklog: true}, fetchDelay)
+		}
 	}
 	// If no history is missing, the events have overtaken the checkpoint, and the entries are exact without it.
 	if !sender.Streams.IsComplete() {

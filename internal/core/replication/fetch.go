@@ -34,7 +34,7 @@ const (
 type historyOffer struct {
 	stream event.Stream
 	target uint64
-	// isBacklog is set if the peer's first summary or an answer named the events, which are therefore not in flight.
+	// isBacklog is set if the peer's first summary, an answer or a checkpoint named the events, which are therefore not in flight.
 	isBacklog bool
 	// isAudit is set when the peer holds other events under the same numbers. The whole stream is
 	// then fetched, from cursor on, so that both servers end up with the union.
