@@ -21,6 +21,7 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 	"github.com/rollcall/rollcall/test/slow"
 )
@@ -147,6 +148,27 @@ func TestMarkedConnectionPassesWaitingJoinersThatHoldEveryDescriptor(t *testing.
 				t.Errorf("the last message of the oldest joiner = %v, expected an Error with a retry hint", message)
 			}
 		})
+	}
+}
+
+// P6: the backend sets no phase, like a session whose resume waits for the core's capacity.
+func TestEvictionSparesAResumeThatTheSessionHasYetToHandle(t *testing.T) {
+	slow.SkipIfShort(t)
+	t.Parallel()
+	h := startTCPHarness(t, 2, nil)
+	member := h.dial(binarySubprotocol)
+	member.send(newHello(h.issueToken("alice", time.Hour), "laptop"), &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{IsResume: true}}})
+	member.receiveMessage()
+	joiner := h.dial(binarySubprotocol)
+	joiner.send(newHello(h.issueToken("bob", time.Hour), "phone"))
+	joiner.receiveMessage()
+	checkResponse(t, h.sendInput(formatHealthRequest(h.issueMark())))
+
+	member.send(newKeepAlive())
+	for message := member.receiveMessage(); message.GetDelta() == nil; message = member.receiveMessage() {
+		if message.GetError() != nil {
+			t.Fatalf("the resuming device got %v, expected the answer to its keep-alive", message)
+		}
 	}
 }
 

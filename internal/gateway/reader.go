@@ -298,7 +298,12 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	if err := r.countConnection(ctx, hello.GetDeviceId(), pipelined); err != nil {
 		return err
 	}
-	r.SetPhase(Idle)
+	// P6: in an overload, a resume can take longer than idleEvictionDelay to reach the session.
+	if slices.ContainsFunc(pipelined, isResumeRequest) {
+		r.SetPhase(InCall)
+	} else {
+		r.SetPhase(Idle)
+	}
 
 	device := &pb.SessionOpen{UserId: identity.UserID, DeviceId: hello.GetDeviceId(), Name: identity.Name, Kind: identity.Kind, EnforcesStage: hello.GetEnforcesStage()}
 	session, err := options.Backend.OpenSession(device, r.connection)

@@ -181,8 +181,8 @@ func (m *Machine) ApplyCheckpoint(sender *Origin, watermarks []stream.Watermark,
 		position := sender.Streams.Ensure(watermark.Stream)
 		position.ApplyCheckpoint(watermark)
 		if position.Complete < watermark.Complete {
-			// No push brings the events below a checkpoint, and no answer follows that of a deferred room.
-			m.addOffer(sender, historyOffer{stream: watermark.Stream, target: watermark.Complete, isBacklog: true}, fetchDelay)
+			// No push brings the events below a checkpoint. The summary that follows starts their fetch, so that it takes no bandwidth from a deferred room.
+			m.addOffer(sender, historyOffer{stream: watermark.Stream, target: watermark.Complete, isBacklog: true}, refetchTimeout)
 		}
 	}
 	// If no history is missing, the events have overtaken the checkpoint, and the entries are exact without it.

@@ -3,6 +3,7 @@
 - [An account's dead connections blocked the keys of its healthy device](account-frame-memory-blocks-keepalives.md)
 - [A server that was behind on a peer's events removed all that peer's live members](backlog-expires-live-members.md)
 - [A banned device decrypted while its server was behind on the banning server](ban-behind-a-backlog.md)
+- [After a deferred room's checkpoint, its history omitted stays without an error](deferred-checkpoint-hides-a-history-gap.md)
 - [A burst of device removals timed out in a room of version 2](device-removals-stall-the-server.md)
 - [A joiner's first retry hint took 13 s (K28)](first-retry-hint-is-late.md)
 - [A flood of joiners mutes the members](flood-of-joiners.md)
@@ -26,3 +27,4 @@
 - [Keep-alives waited behind a storm of rejoins](keep-alives-behind-joins.md)
 - [Waiting joiners took the connections of members](waiting-joiners-hold-descriptors.md)
 - [One account's guests used up a node's connections](guests-use-up-the-connections.md)
+- [A starved node at its connection limit evicted members whose resumes it had received](resume-is-evicted-as-idle.md)
