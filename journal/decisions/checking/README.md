@@ -26,3 +26,4 @@
 | [rights-review](rights-review.md) | A review of final reasons, ended rights, closed notices and shares, and the tests that they changed |
 | [backlog-and-copies-review](backlog-and-copies-review.md) | Review of backlogs, slow disks, panics, two copies of a server, and the refusal of release 0.3 |
 | [fragments-and-leases-review](fragments-and-leases-review.md) | Review of fragmented turns, keep-alives that pass joins, the eviction of connections, and the checker's rules for bans |
+| [reproductions-after-the-fixes](reproductions-after-the-fixes.md) | Which independent reproductions pass, and the violations in their runs |

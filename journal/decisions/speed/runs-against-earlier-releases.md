@@ -69,3 +69,15 @@ The two versions ran in turns on an otherwise idle virtual machine of 32 cores. 
 | The CPUs' wait for their host, s | 0.03, 37, 122 | 0.06, 4.6, 115 |
 
 Only the first pair compares equal conditions, and its figures differ by under 2%. In the other two, 12ec1685 was slower, but its CPUs also waited longer, so they cannot separate the code from the host.
+
+## `join-storm`: commit 43cdc1d1 and release 0.4
+
+The same method, on another such machine, whose CPUs waited for their host for under 7 s in each run. No run had a violation.
+
+| Figure | 43cdc1d1 | Release 0.4 |
+| --- | --- | --- |
+| Join to decrypt, p50 ms | 74.2, 74.2, 75.3 | 75.3, 74.8, 73.7 |
+| p99 ms | 128, 132, 136 | 134, 127, 124 |
+| Slowest, ms | 230, 228, 264 | 220, 206, 188 |
+
+The median p99 is 4% higher, within the range of release 0.4. The slowest join was slower in all three pairs, which is not traced.
