@@ -20,7 +20,7 @@ const (
 	// leaves 5 s for these and the two handshakes of a relayed path.
 	lapseRelayDelay, lapseRelayPeriod = 500 * time.Millisecond, time.Second
 	// maxLapseRelayCount bounds the relayed paths that all reports share. A node that is short of CPU time gets no direct answer in time, and
-	// would otherwise open one for each pair of servers. Each report has one more, since those for a dead server can hold all of these.
+	// would otherwise open one for each pair of servers. Each report may start one more in each lapseRelayDelay, since those for a dead server can hold all of these.
 	maxLapseRelayCount = 32
 )
 
@@ -47,7 +47,9 @@ func (n *Network) ReportLapses(ctx context.Context, name string, report *pb.Laps
 					case n.lapseRelaySemaphore <- struct{}{}:
 						defer func() { <-n.lapseRelaySemaphore }()
 					case ownRelaySemaphore <- struct{}{}:
-						defer func() { <-ownRelaySemaphore }()
+						holding, release := context.WithTimeout(ctx, lapseRelayDelay) // This relay may be the dead server.
+						defer release()
+						context.AfterFunc(holding, func() { <-ownRelaySemaphore })
 					case <-ctx.Done():
 						return context.Cause(ctx)
 					}

@@ -22,3 +22,4 @@
 - [A server that had fetched an empty room without joining started a second call in it](stale-empty-copy-splits-room.md)
 - [Restarts enlarged every summary until summaries filled a link](summaries-grow-with-restarts.md)
 - [A queued round of announcements was lost with its bootstrap's timeout](round-of-announcements-is-lost.md)
+- [A dead relay held up a report of lapsed leases](dead-relay-holds-a-lapse-report.md)
