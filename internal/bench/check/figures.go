@@ -168,3 +168,17 @@ func (c *Call) addSample(kind latencyKind, start, end, now time.Duration) {
 	}
 	c.addLatency(kind, start, min(end, now)-start)
 }
+
+// measureReattachment takes the receipt of a join or a resume at now. It needs Call.mutex.
+func (d *Device) measureReattachment(now time.Duration) {
+	c, previousReceiptAt := d.call, d.receiptAt
+	d.receiptAt = now
+	if previousReceiptAt == never {
+		return
+	}
+	c.report.Seconds.getSecond(now).ReattachmentCount++
+	reachable, isReachable := c.timeline.servers[d.home].reachable.findInterval(now)
+	if isReachable && previousReceiptAt < reachable.start && c.isMeasured(reachable.start) {
+		c.report.OutageEndToReattachment.Add(now - reachable.start)
+	}
+}

@@ -263,3 +263,21 @@ func TestLockoutCountsNoTimeWithoutFrames(t *testing.T) {
 		}
 	})
 }
+
+func TestOutageEndToReattachment(t *testing.T) {
+	h := newMeasuredHistory(t, newFault(Kill, 30, 33, 0))
+	dave := h.join("dave", 0)
+	for _, at := range []float64{35.5, 40.2} { // Only the first resume follows the outage.
+		h.advanceTo(at)
+		dave.RecordJoinReceipt(h.now, h.newReceipt())
+	}
+	h.join("erin", 0) // A scheduled join is no reattachment.
+
+	report := h.finish()
+	expectSamples(t, "OutageEndToReattachment", report.OutageEndToReattachment, 1, 2.5)
+	for second, expected := range map[int]int64{20: 0, 35: 1, 40: 1} {
+		if actual := report.Seconds.getSecond(toDuration(float64(second))).ReattachmentCount; actual != expected {
+			t.Errorf("second %d has %d reattachments, expected %d", second, actual, expected)
+		}
+	}
+}

@@ -97,6 +97,8 @@ type Report struct {
 	ExcludedPairCount int64 `json:"excluded_pair_count"`
 
 	HealToConvergence Histogram `json:"heal_to_convergence"`
+	// OutageEndToReattachment runs from the end of a server's outage to each device's resume or automatic rejoin.
+	OutageEndToReattachment Histogram `json:"outage_end_to_reattachment"`
 	// UnfinishedSampleCount counts the lockouts and removals that the end of the run cut short.
 	// Their histograms hold the time up to that end.
 	UnfinishedSampleCount int64 `json:"unfinished_sample_count"`
@@ -138,6 +140,7 @@ func (r *Report) Merge(other *Report) {
 	r.ExcludedPairCount += other.ExcludedPairCount
 
 	r.HealToConvergence.Merge(&other.HealToConvergence)
+	r.OutageEndToReattachment.Merge(&other.OutageEndToReattachment)
 	r.UnfinishedSampleCount += other.UnfinishedSampleCount
 
 	r.KeyDeliveryCount += other.KeyDeliveryCount

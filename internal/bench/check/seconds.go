@@ -10,6 +10,8 @@ type Second struct {
 	OfferedJoinCount   int64 `json:"offered,omitempty"`
 	CompletedJoinCount int64 `json:"completed,omitempty"`
 	ViolationCount     int64 `json:"violations,omitempty"`
+	// ReattachmentCount counts the receipts of resumes and automatic rejoins.
+	ReattachmentCount int64 `json:"reattachments,omitempty"`
 	// JoinToDecrypt has the joins that were scheduled in this second, whenever they completed.
 	JoinToDecrypt Histogram `json:"join_to_decrypt"`
 }
@@ -34,6 +36,7 @@ func (s *Seconds) merge(other Seconds) {
 		total.OfferedJoinCount += added.OfferedJoinCount
 		total.CompletedJoinCount += added.CompletedJoinCount
 		total.ViolationCount += added.ViolationCount
+		total.ReattachmentCount += added.ReattachmentCount
 		total.JoinToDecrypt.Merge(&added.JoinToDecrypt)
 	}
 }

@@ -22,15 +22,16 @@ type Report struct {
 	ExcusedLostEventCount int64                   `json:"excused_lost_event_count"`
 	ExcusedRejoinCount    int64                   `json:"excused_rejoin_count"`
 	// ExcusedUnreadyS is keyed by server.
-	ExcusedUnreadyS   map[int]float64    `json:"excused_unready_s"`
-	HealToConvergence check.Distribution `json:"heal_to_convergence_ms"`
-	ConfirmationGap   check.Distribution `json:"confirmation_gap_ms"`
-	Groups            map[string]Group   `json:"groups"`
-	Windows           map[string]Window  `json:"windows,omitempty"`
-	Servers           []Server           `json:"servers"`
-	Generator         Generator          `json:"generator"`
-	Timeline          []Second           `json:"timeline"`
-	NodeFaults        []Target           `json:"node_faults"`
+	ExcusedUnreadyS         map[int]float64    `json:"excused_unready_s"`
+	HealToConvergence       check.Distribution `json:"heal_to_convergence_ms"`
+	OutageEndToReattachment check.Distribution `json:"outage_end_to_reattachment_ms"`
+	ConfirmationGap         check.Distribution `json:"confirmation_gap_ms"`
+	Groups                  map[string]Group   `json:"groups"`
+	Windows                 map[string]Window  `json:"windows,omitempty"`
+	Servers                 []Server           `json:"servers"`
+	Generator               Generator          `json:"generator"`
+	Timeline                []Second           `json:"timeline"`
+	NodeFaults              []Target           `json:"node_faults"`
 }
 
 // Second is one second from time 0, of all groups. JoinP99 covers the joins that were offered in it.
@@ -40,6 +41,7 @@ type Second struct {
 	CompletedJoinCount int64   `json:"completed_join_count"`
 	JoinP99            float64 `json:"join_p99_ms"`
 	ViolationCount     int64   `json:"violation_count"`
+	ReattachmentCount  int64   `json:"reattachment_count"`
 }
 
 // Group is the figures of one call group.
@@ -160,6 +162,7 @@ func (r *Result) BuildReport() *Report {
 	}
 	report.Timeline = buildTimeline(total.Seconds)
 	report.HealToConvergence, report.ConfirmationGap = total.HealToConvergence.Summarize(), r.ConfirmationGaps.Summarize()
+	report.OutageEndToReattachment = total.OutageEndToReattachment.Summarize()
 	for _, host := range r.Hosts {
 		for _, process := range host.Processes {
 			report.Generator.CPUS += process.CPUS
@@ -173,7 +176,7 @@ func buildTimeline(seconds check.Seconds) []Second {
 	timeline := []Second{}
 	for _, number := range slices.Sorted(maps.Keys(seconds)) {
 		second := seconds[number]
-		timeline = append(timeline, Second{number, second.OfferedJoinCount, second.CompletedJoinCount, second.JoinToDecrypt.Summarize().P99, second.ViolationCount})
+		timeline = append(timeline, Second{number, second.OfferedJoinCount, second.CompletedJoinCount, second.JoinToDecrypt.Summarize().P99, second.ViolationCount, second.ReattachmentCount})
 	}
 	return timeline
 }

@@ -29,6 +29,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if heal := r.HealToConvergence; heal.Count > 0 {
 		fmt.Fprintf(table, "Heal to convergence: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", heal.P50, heal.P99, heal.Max)
 	}
+	if delay := r.OutageEndToReattachment; delay.Count > 0 {
+		fmt.Fprintf(table, "End of an outage to resume or rejoin: p50 %.0f ms, p99 %.0f ms, max %.0f ms, of %d\n", delay.P50, delay.P99, delay.Max, delay.Count)
+	}
 	if gap := r.ConfirmationGap; gap.Count > 0 {
 		fmt.Fprintf(table, "Gap in confirmations at a failover: p50 %.0f ms, max %.0f ms, of %d\n", gap.P50, gap.Max, gap.Count)
 	}
