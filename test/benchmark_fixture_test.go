@@ -173,12 +173,14 @@ func (f *benchmarkFixture) measureLatency(prepare func(), operation func(ctx con
 
 // minimalDevice is a listener that keeps no roster and no keys, so that thousands are cheap.
 type minimalDevice struct {
-	ctx       context.Context
-	socket    *websocket.Conn
-	publicKey []byte
-	shedCount int
-	// replies is closed when the connection ends.
-	replies chan *pb.Reply
+	ctx    context.Context
+	socket *websocket.Conn
+	// join is the last Join, and rejoinContext what the server has sent for it.
+	join          *pb.Join
+	rejoinContext []byte
+	shedCount     int
+	// answers has each Reply, and each MembershipEnded that the device has not caused. It is closed when the connection ends.
+	answers chan *pb.ServerMessage
 
 	mutex sync.Mutex // guards echo
 	echo  clock.Echo
@@ -194,15 +196,19 @@ func (f *benchmarkFixture) joinCall(localpart string) (*minimalDevice, error) {
 }
 
 func (f *benchmarkFixture) connectDevice(localpart string) (*minimalDevice, error) {
-	d := &minimalDevice{ctx: f.b.Context(), replies: make(chan *pb.Reply, 1), echo: clock.NewEcho(clock.System{}.Now())}
+	return f.connectDeviceTo(f.home, localpart)
+}
+
+func (f *benchmarkFixture) connectDeviceTo(server *cluster.Server, localpart string) (*minimalDevice, error) {
+	d := &minimalDevice{ctx: f.b.Context(), answers: make(chan *pb.ServerMessage, 1), echo: clock.NewEcho(clock.System{}.Now())}
 	var err error
 	//nolint:bodyclose // The socket owns the body.
-	d.socket, _, err = websocket.Dial(d.ctx, f.home.URL+"/v1/device", &websocket.DialOptions{HTTPClient: f.home.HTTPClient, Subprotocols: []string{"rollcall.v1.proto"}})
+	d.socket, _, err = websocket.Dial(d.ctx, server.URL+"/v1/device", &websocket.DialOptions{HTTPClient: server.HTTPClient, Subprotocols: []string{"rollcall.v1.proto"}})
 	if err != nil {
 		return nil, err
 	}
 	d.socket.SetReadLimit(-1)
-	if err := d.sendMessage(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: f.issueToken(f.home, localpart), DeviceId: "device", EnforcesStage: true}}}); err != nil {
+	if err := d.sendMessage(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: f.issueToken(server, localpart), DeviceId: "device", EnforcesStage: true}}}); err != nil {
 		return nil, err
 	}
 	go d.readFrames()
@@ -210,36 +216,54 @@ func (f *benchmarkFixture) connectDevice(localpart string) (*minimalDevice, erro
 	return d, nil
 }
 
+// drawBytes returns a key or a signature, of which a server checks only the size.
+func drawBytes(size int) []byte {
+	drawn := make([]byte, size)
+	rand.Read(drawn)
+	return drawn
+}
+
 func (d *minimalDevice) joinCall(roomID string) error {
-	// A server checks only the sizes of these fields.
-	drawBytes := func(size int) []byte {
-		drawn := make([]byte, size)
-		rand.Read(drawn)
-		return drawn
+	d.join = &pb.Join{
+		RoomId: roomID, PublicKey: drawBytes(event.PublicKeySize), IdentityKey: drawBytes(ed25519.PublicKeySize), IdentitySignature: drawBytes(ed25519.SignatureSize),
+		AgeMs: 1, DecidedAtUs: time.Now().UnixMicro(),
 	}
-	d.publicKey = drawBytes(event.PublicKeySize)
-	join := &pb.Join{RoomId: roomID, PublicKey: d.publicKey, IdentityKey: drawBytes(ed25519.PublicKeySize), IdentitySignature: drawBytes(ed25519.SignatureSize), AgeMs: 1, DecidedAtUs: time.Now().UnixMicro()}
-	return d.sendRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: join}})
+	return d.sendRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: d.join}}, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
+}
+
+// rejoinCall does what an SDK does after an outage: it resumes the membership of previous, learns of its expiry, and rejoins.
+func (d *minimalDevice) rejoinCall(previous *minimalDevice) error {
+	d.join = proto.CloneOf(previous.join)
+	d.join.IsResume, d.join.RejoinContext, d.join.AgeMs = true, previous.rejoinContext, uint32(time.Since(time.UnixMicro(d.join.DecidedAtUs)).Milliseconds())
+	request := &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: d.join}}
+	if err := d.sendRequest(request, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED); err != nil {
+		return err
+	}
+	d.join.IsResume, d.join.IsRejoin, d.join.PreviousPublicKey, d.join.PublicKey = false, true, d.join.PublicKey, drawBytes(event.PublicKeySize)
+	return d.sendRequest(request, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 }
 
 func (d *minimalDevice) leaveCall(roomID string) error {
-	return d.sendRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: roomID, PublicKey: d.publicKey}}})
+	return d.sendRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: roomID, PublicKey: d.join.PublicKey}}}, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 }
 
-// sendRequest repeats a shed request after its retry hint.
-func (d *minimalDevice) sendRequest(request *pb.ClientMessage) error {
+// sendRequest expects a MembershipEnded with expectedEnd, or a receipt if that is UNSPECIFIED. It repeats a request that was refused as
+// UNAVAILABLE after its retry hint, and at least an SDK's minimum delay.
+func (d *minimalDevice) sendRequest(request *pb.ClientMessage, expectedEnd pb.LeaveReason) error {
+	const minRetryDelay = 200 * time.Millisecond
 	for request.RequestId = 1; ; d.shedCount++ {
 		if err := d.sendMessage(request); err != nil {
 			return err
 		}
-		reply := <-d.replies
-		if reply.GetReceipt() != nil {
+		answer := <-d.answers
+		if end := answer.GetMembershipEnded(); end.GetReason() == expectedEnd && (end != nil || answer.GetReply().GetReceipt() != nil) {
 			return nil
 		}
-		if reply.GetError().GetRetryAfterMs() == 0 {
-			return fmt.Errorf("the reply is %v, expected a receipt", reply)
+		refusal := answer.GetReply().GetError()
+		if refusal.GetRetryAfterMs() == 0 && refusal.GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+			return fmt.Errorf("the answer is %v, expected the end reason %v, or a receipt if that is unspecified", answer, expectedEnd)
 		}
-		time.Sleep(time.Duration(reply.GetError().RetryAfterMs) * time.Millisecond)
+		time.Sleep(max(time.Duration(refusal.RetryAfterMs)*time.Millisecond, minRetryDelay))
 	}
 }
 
@@ -264,7 +288,7 @@ func (d *minimalDevice) sendKeepAlives() {
 }
 
 func (d *minimalDevice) readFrames() {
-	defer close(d.replies)
+	defer close(d.answers)
 	for {
 		frame := &pb.ServerFrame{}
 		_, encoded, err := d.socket.Read(d.ctx)
@@ -275,9 +299,16 @@ func (d *minimalDevice) readFrames() {
 		d.echo.ObserveStamp(frame.Stamp, clock.System{}.Now())
 		d.mutex.Unlock()
 		for _, message := range frame.Messages {
-			if reply := message.GetReply(); reply != nil {
-				d.replies <- reply
+			if rejoinContext := message.GetRejoinContext(); rejoinContext != nil {
+				d.rejoinContext = rejoinContext
+			} else if message.GetReply() != nil || message.GetMembershipEnded() != nil && !isOwnEnd(message.GetMembershipEnded().Reason) {
+				d.answers <- message
 			}
 		}
 	}
+}
+
+// isOwnEnd reports whether reason follows a minimalDevice's own Leave or Join.
+func isOwnEnd(reason pb.LeaveReason) bool {
+	return reason == pb.LeaveReason_LEAVE_REASON_HANG_UP || reason == pb.LeaveReason_LEAVE_REASON_REPLACED
 }
