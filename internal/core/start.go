@@ -24,9 +24,10 @@ const (
 	maxStartDelay = time.Second
 	// maxLoadGroupSize is the rooms that share a task. While devices reconnect, each task costs a pass of the scheduler.
 	maxLoadGroupSize = 128
-	// urgentLeaseAge is the age of an inherited lease from which its room is adopted first, since a lease fires only in an
-	// adopted room. P2 leaves the other rooms 15 s.
+	// urgentLeaseAge is the age of a lease from which its room is adopted at once, since a lease fires only in an adopted room.
 	urgentLeaseAge = limits.MaxSilence / 2
+	// urgencyCheckInterval adopts such a room before that lease is due (P2).
+	urgencyCheckInterval = limits.LeaseDelay - urgentLeaseAge
 	// urgentRenewalAge is the same for another server's renewal, since its entries expire only in an adopted room.
 	urgentRenewalAge = limits.EntryTTL - limits.MaxSilence/2
 	// adoptionScheduleStart is the time after a takeover's start from which the adoption aims at call.AdoptionDeadline.
@@ -36,7 +37,7 @@ const (
 // listDeferredRooms returns them in the order of their adoption, or nil if the engine has stopped.
 func listDeferredRooms(e *Engine) (rooms []preload.Room) {
 	_ = e.stage(func() error { rooms = e.rooms.Deferred.List(); return nil })
-	preload.SortByRecency(rooms)
+	preload.SortByUrgency(rooms)
 	return rooms
 }
 
@@ -46,7 +47,7 @@ func (e *Engine) adoptRooms(rooms []preload.Room) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for part := range slices.Chunk(rooms, min(len(rooms)/runtime.GOMAXPROCS(0)+1, maxLoadGroupSize)) {
-		group.Go(func() error { return e.adoptRoomGroup(part) })
+		group.Go(func() error { return e.adoptRoomGroup(adoptionLane, part) })
 	}
 	return group.Wait()
 }
@@ -59,7 +60,7 @@ func (e *Engine) isAdoptionDue() bool {
 }
 
 // adoptRoomGroup reads the rooms that are not preloaded outside any iteration. An error stops the engine.
-func (e *Engine) adoptRoomGroup(rooms []preload.Room) error {
+func (e *Engine) adoptRoomGroup(queue lane, rooms []preload.Room) error {
 	errs := make([]error, len(rooms))
 	reader := e.options.Store.NewRoomReader()
 	for index := range rooms {
@@ -71,7 +72,7 @@ func (e *Engine) adoptRoomGroup(rooms []preload.Room) error {
 	}
 	reader.Close()
 	for start := 0; start < len(rooms); {
-		runCount, _, err := e.submitGroup(task{lane: adoptionLane, needsCommit: true}, len(rooms)-start, func(index int) error {
+		runCount, _, err := e.submitGroup(task{lane: queue, needsCommit: true}, len(rooms)-start, func(index int) error {
 			if room, err := &rooms[start+index], errs[start+index]; room.Graph != nil || err != nil {
 				e.rooms.Deferred.AdoptLoaded(room.ID, room.Graph, room.Stored, err)
 			} else {
@@ -124,15 +125,10 @@ func (e *Engine) completeTakeover() {
 		}
 	}
 	rooms := listDeferredRooms(e)
-	var urgentRooms []preload.Room
-	for _, room := range rooms {
-		if e.hasUrgentEntry(room) {
-			urgentRooms = append(urgentRooms, room)
-		}
-	}
-	if e.adoptRooms(urgentRooms) != nil {
-		return
-	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	checkedRooms := slices.Clone(rooms)
+	e.takeover.Go(func() { adoptUrgentRooms(ctx, e, checkedRooms) })
 	if e.options.AdoptionDelay > 0 {
 		isDue := make(chan struct{})
 		defer clock.AfterFunc(e.options.Clock, e.options.AdoptionDelay, func() { close(isDue) })()
@@ -143,9 +139,27 @@ func (e *Engine) completeTakeover() {
 	}
 }
 
-// hasUrgentEntry reports whether a member of a deferred room may be due for its removal before the background reaches it (P2).
-// It needs no iteration.
+// adoptUrgentRooms adopts each deferred room before a member of it is due for its removal (P2), however long the background
+// takes. It begins with rooms, and returns when ctx ends.
+func adoptUrgentRooms(ctx context.Context, e *Engine, rooms []preload.Room) {
+	for {
+		nextCheckAt := e.options.Clock.Now().Add(urgencyCheckInterval)
+		rooms = slices.DeleteFunc(rooms, func(room preload.Room) bool { return ctx.Err() != nil || !e.hasUrgentEntry(room) })
+		if e.adoptRoomGroup(controlLane, rooms) != nil || e.options.Clock.Sleep(ctx, nextCheckAt.Sub(e.options.Clock.Now())) != nil {
+			return
+		}
+		rooms = listDeferredRooms(e)
+	}
+}
+
+// hasUrgentEntry needs no iteration.
 func (e *Engine) hasUrgentEntry(room preload.Room) bool {
+	if room.Graph == nil {
+		err := e.options.Store.RunRead(func() (err error) { room.Stored, err = e.options.Store.ReadRoomWithoutGraph(room.Hash); return err })
+		if err != nil {
+			return true // The adoption reports it.
+		}
+	}
 	now, published := e.options.Clock.Now(), sync.OnceValue(func() *pb.RoomUpdate { return e.options.GetPublishedRoom(room.ID) })
 	return slices.ContainsFunc(room.Stored.LiveEntries, func(entry *event.Event) bool {
 		if entry.Stream.Origin != e.options.ServerName {

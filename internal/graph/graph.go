@@ -260,6 +260,11 @@ func (g *Graph) HasWork() bool {
 	return g.IsBusy() || g.current.canAdvance() || g.current.isStale()
 }
 
+// IsSettled reports whether every stored event is attached, and no proof applies or awaits any other.
+func IsSettled(g *Graph) bool {
+	return !g.HasWork() && g.current.waiting == nil && len(g.exclusions.sets) == 0
+}
+
 // Prepare authorises a local event and completes it for signing; see room.Graph.Prepare. It may return ErrBusy.
 // An upgrade keeps any parents that it has.
 func (g *Graph) Prepare(body *pb.Event) error {

@@ -77,6 +77,16 @@ func Extend(g *Graph, events []*event.Event) bool {
 	return err == nil
 }
 
+// Inspect lets read call the methods of g that change nothing. g must not be open. If its pages cannot be read, Inspect discards g and reports false.
+func Inspect(g *Graph, read func()) bool {
+	_, err := g.runLoad(func(g *Graph) {
+		g.isHeld = true
+		defer func() { g.isHeld = false }()
+		read()
+	})
+	return err == nil
+}
+
 func (g *Graph) loadStoredRoom(stored store.Room) {
 	g.loadStoredEvents(stored.ControlEvents, func() { g.current.restoreSnapshot(stored.GraphSnapshot) })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -136,6 +137,20 @@ func (o *Origin) CountEntries() int { return len(o.entries) }
 // CountShown returns the number of shown entries.
 func (o *Origin) CountShown() int { return len(o.entries) - len(o.hidden) }
 
+// AddEntries takes ownership of results of NewEntry, and adds them to an origin that has none. isReviewed is their Entry.IsReviewed.
+func (o *Origin) AddEntries(entries []Entry, isReviewed bool) {
+	if len(entries) == 0 {
+		return
+	}
+	o.entries, o.hidden = make(map[event.MembershipID]*Entry, len(entries)), make(map[*Entry]struct{}, len(entries))
+	o.roster.dirtyEntries = slices.Grow(o.roster.dirtyEntries, len(entries))
+	for index := range entries {
+		entry := &entries[index]
+		entry.Origin, entry.isReviewed = o, isReviewed
+		o.entries[entry.ID], o.hidden[entry] = entry, struct{}{}
+	}
+}
+
 // ApplyEntry applies a join or an update, and reports whether the event is now the entry's content.
 // isHistory marks an event from below a checkpoint, whose leave may be still to come.
 func (o *Origin) ApplyEntry(applied *event.Event, isHistory bool) bool {
@@ -151,7 +166,7 @@ func (o *Origin) ApplyEntry(applied *event.Event, isHistory bool) bool {
 	} else if cmp.Or(cmp.Compare(content.Revision, entry.Content.Revision), applied.ID.Compare(entry.EventID)) <= 0 {
 		return false
 	}
-	entry.Content, entry.EventID, entry.ControlParents = content, applied.ID, applied.Body.ControlParents
+	entry.Content, entry.EventID, entry.ControlParents, entry.isReviewed = content, applied.ID, applied.Body.ControlParents, false
 	entry.markUpdated()
 	return true
 }

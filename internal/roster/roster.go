@@ -10,6 +10,7 @@ package roster
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -39,6 +40,7 @@ type Entry struct {
 	// isDirty is set while the entry is in Roster.dirtyEntries, and isUpdated if Content changed since.
 	isDirty, isUpdated bool
 	isUnconfirmed      bool
+	isReviewed         bool
 	// isSuspect is the last result of Roster.IsSuspect for a shown entry.
 	isSuspect bool
 	// isUnlisted is set while only devices are shown the entry. wasListed is IsListed as of the last TakeChanges.
@@ -53,6 +55,15 @@ type Entry struct {
 	// lapsedAt is the last Origin.HideLapsed that named the entry.
 	lapsedAt clock.Time
 }
+
+// NewEntry returns the entry of a join or an update, for Origin.AddEntries.
+func NewEntry(live *event.Event) Entry {
+	return Entry{ID: live.MembershipID, UserID: live.Body.Sender, Content: live.Body.GetCallEntry(), EventID: live.ID, ControlParents: live.Body.ControlParents}
+}
+
+// IsReviewed reports whether the entry is known to be neither excluded nor suspect. That holds from Origin.AddEntries until its
+// next content, Roster.HideExcluded or its first Change.
+func (e *Entry) IsReviewed() bool { return e.isReviewed }
 
 // ListJoinParents returns the control parents of the entry's join, or nil unless its home server accepts binding removals.
 func (e *Entry) ListJoinParents() [][]byte {
@@ -154,6 +165,7 @@ func (r *Roster) ListPublished() iter.Seq[*Entry] {
 // HideExcluded applies the exclusion rule and IsSuspect to the shown entries, after the room's state changed.
 func (r *Roster) HideExcluded() {
 	for entry := range r.ListEntries() {
+		entry.isReviewed = false
 		if reason := r.getExclusion(entry); (entry.isShown || entry.isPublished) && reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 			entry.Origin.hide(entry, reason)
 		}
@@ -185,7 +197,7 @@ func (c Change) IsRemoval() bool { return c.LeaveReason != pb.LeaveReason_LEAVE_
 
 // TakeChanges returns the changes since the previous call.
 func (r *Roster) TakeChanges() []Change {
-	var changes []Change
+	changes := slices.Grow([]Change(nil), len(r.dirtyEntries))
 	for _, entry := range r.dirtyEntries {
 		change := Change{Entry: entry, IsListingChange: entry.IsListed() != entry.wasListed}
 		switch {
@@ -198,7 +210,7 @@ func (r *Roster) TakeChanges() []Change {
 			change.LeaveReason, change.ConfirmedAt = entry.hiddenReason, entry.hiddenConfirmedAt
 			changes = append(changes, change)
 		}
-		entry.isDirty, entry.isUpdated, entry.wasListed, entry.isPublished = false, false, entry.IsListed(), entry.isShown
+		entry.isDirty, entry.isUpdated, entry.isReviewed, entry.wasListed, entry.isPublished = false, false, false, entry.IsListed(), entry.isShown
 	}
 	r.dirtyEntries = nil
 	return changes

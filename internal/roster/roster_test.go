@@ -148,3 +148,12 @@ func TestLedgerCreditsEachNumberOnce(t *testing.T) {
 		t.Error("a renewal with a raised number verifies")
 	}
 }
+
+func TestReviewOfAnEntryEndsWithAChangeOfTheRoomState(t *testing.T) {
+	members, entries := New(func(*Entry) pb.LeaveReason { return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED }), []Entry{{Content: &pb.CallEntry{}}}
+	members.AddOrigin(&Source{}).AddEntries(entries, true)
+	wasReviewed := entries[0].IsReviewed()
+	if members.HideExcluded(); !wasReviewed || entries[0].IsReviewed() {
+		t.Errorf("IsReviewed is %v before HideExcluded and %v after it, expected true and false", wasReviewed, entries[0].IsReviewed())
+	}
+}

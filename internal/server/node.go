@@ -16,6 +16,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/preload"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/edgelink"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -175,7 +176,7 @@ func (s *server) listNodeAddresses() (addresses []string) {
 // serveTerms runs the core while this node leads, and follows the leader otherwise.
 func (s *server) serveTerms(ctx context.Context, local *node.Node, opened *store.Store) error {
 	for {
-		loader := preload.Start(graph.Options{ServerName: s.Config.ServerName, Store: opened, Clock: s.Clock, KeyOrder: s.Directory, Tuning: s.GraphTuning})
+		loader := preload.Start(graph.Options{ServerName: s.Config.ServerName, Store: opened, Clock: s.Clock, KeyOrder: s.Directory, Tuning: s.GraphTuning}, rooms.ReviewPreloaded)
 		leader := s.followLeaders(ctx, local)
 		startedAt, preloaded := s.Clock.Now(), loader.Stop()
 		if leader == nil {

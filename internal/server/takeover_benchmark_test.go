@@ -34,14 +34,16 @@ import (
 )
 
 var (
-	takeoverDeviceCount    = flag.Int("device-count", 50_000, "devices on the server that loses its leader")
-	takeoverLargeRoomCount = flag.Int("large-room-count", 0, "active rooms with 15,000 past members")
-	takeoverRoomSize       = flag.Int("room-size", 7, "devices of that server in each room")
-	takeoverPeerCount      = flag.Int("peer-count", 1, "other servers")
-	takeoverSharedRoomRate = flag.Float64("peers-per-room", 0.5, "mean number of other servers in a room, each with two devices")
-	takeoverJoinRate       = flag.Int("join-rate", 800, "joins a second before and after the fault")
-	takeoverNodeRoundTrip  = flag.Duration("node-round-trip", 10*time.Millisecond, "between the nodes")
-	takeoverProfilePath    = flag.String("takeover-profile", "", "file for a CPU profile of the time after the fault")
+	takeoverDeviceCount     = flag.Int("device-count", 50_000, "devices on the server that loses its leader")
+	takeoverLargeRoomCount  = flag.Int("large-room-count", 0, "active rooms with 15,000 past members")
+	takeoverRoomSize        = flag.Int("room-size", 7, "devices of that server in each room")
+	takeoverPeerCount       = flag.Int("peer-count", 1, "other servers")
+	takeoverSharedRoomRate  = flag.Float64("peers-per-room", 0.5, "mean number of other servers in a room, each with two devices")
+	takeoverJoinRate        = flag.Int("join-rate", 800, "joins a second before and after the fault")
+	takeoverNodeRoundTrip   = flag.Duration("node-round-trip", 10*time.Millisecond, "between the nodes")
+	takeoverDeviceNodeCount = flag.Int("device-node-count", 0, "further nodes of that server, which only serve devices")
+	takeoverWatcherCount    = flag.Int("watcher-count", 24, "WatchRosters streams, among which the rooms are divided")
+	takeoverProfilePath     = flag.String("takeover-profile", "", "file for a CPU profile of the time after the fault")
 )
 
 const (
@@ -52,7 +54,7 @@ const (
 	sampledRoomStride = 50
 )
 
-// BenchmarkTakeover cuts the power of the leader of three nodes. The devices
+// BenchmarkTakeover cuts the power of the leader of three voters. The devices
 // have no sockets and exchange no keys. Those of the leader resume on the followers 1 to 2 s after the fault.
 // Each metric but those of the joins counts from the fault. The profile has the label host.
 func BenchmarkTakeover(b *testing.B) {
@@ -107,7 +109,7 @@ func startTakeoverFixture(b *testing.B) *takeoverFixture {
 	describeServer := func(name string, otherHosts ...string) cluster.ServerOptions {
 		described := cluster.ServerOptions{Name: name, Host: name, ListenHost: "localhost", DevicePort: 1, FederationPort: 2, NodePort: 3}
 		for index, host := range otherHosts {
-			described.OtherNodes = append(described.OtherNodes, cluster.NodeOptions{Host: host, ListenHost: "localhost", DevicePort: 1, FederationPort: 2, NodePort: 3})
+			described.OtherNodes = append(described.OtherNodes, cluster.NodeOptions{Host: host, ListenHost: "localhost", DevicePort: 1, FederationPort: 2, NodePort: 3, ServesOnlyDevices: index >= 2})
 			for _, other := range append([]string{name}, otherHosts[:index]...) {
 				network.SetConditions(host, other, memnet.Conditions{Latency: *takeoverNodeRoundTrip / 2})
 			}
@@ -115,6 +117,10 @@ func startTakeoverFixture(b *testing.B) *takeoverFixture {
 		return described
 	}
 	hosts := []string{"large.test", "b.large.test", "c.large.test"}
+	for index := range *takeoverDeviceNodeCount {
+		hosts = append(hosts, fmt.Sprintf("edge%d.large.test", index))
+	}
+	nodeCount := len(hosts)
 	servers := []cluster.ServerOptions{describeServer(hosts[0], hosts[1:]...)}
 	for index := range *takeoverPeerCount {
 		host := fmt.Sprintf("peer%d.test", index)
@@ -151,7 +157,7 @@ func startTakeoverFixture(b *testing.B) *takeoverFixture {
 		<-n.loaded
 		f.waitUntil("the nodes are ready", func() bool { return n.checkReady() == nil })
 	}
-	f.leader, f.followers, f.peers = nodes[0], nodes[1:3], nodes[3:]
+	f.leader, f.followers, f.peers = nodes[0], nodes[1:nodeCount], nodes[nodeCount:]
 	processes.Go(func() { f.sendKeepAlives(ctx) })
 	return f
 }
@@ -305,7 +311,11 @@ func (f *takeoverFixture) fillRooms() {
 	})
 	runAll(len(f.roomIDs), func(index int) (err error) {
 		for count := 0; count < *takeoverRoomSize && err == nil; count++ {
-			err = f.joinCall([]*takeoverNode{f.followers[0], f.followers[1], f.leader}[count%3], f.roomIDs[index])
+			n := f.followers[(index+count)%len(f.followers)]
+			if count%3 == 2 {
+				n = f.leader
+			}
+			err = f.joinCall(n, f.roomIDs[index])
 		}
 		for _, peer := range f.listPeers(index) {
 			err = errors.Join(err, f.joinCall(peer, f.roomIDs[index]), f.joinCall(peer, f.roomIDs[index]))
@@ -353,15 +363,38 @@ func (f *takeoverFixture) waitForConfirmations(isOnPeer bool, since clock.Time) 
 	}
 }
 
-// waitForAllRosters returns when the next leader has begun a stream of all rosters.
+// waitForAllRosters returns when the next leader has begun streams that cover all rosters. They last until the fixture stops.
 func (f *takeoverFixture) waitForAllRosters() {
-	errReceived := errors.New("the first response has arrived")
-	f.waitUntil("a follower serves all rosters", func() bool {
+	var current *run
+	f.waitUntil("a follower leads", func() bool {
 		return slices.ContainsFunc(f.followers, func(n *takeoverNode) bool {
-			current, err := n.getRun()
-			return err == nil && errors.Is(current.engine.WatchRosters(f.Context(), nil, func(*pb.WatchRostersResponse) error { return errReceived }), errReceived)
+			var err error
+			current, err = n.getRun()
+			return err == nil
 		})
 	})
+	var firstResponses sync.WaitGroup
+	for roomIDs := range slices.Chunk(f.roomIDs, len(f.roomIDs) / *takeoverWatcherCount + 1) {
+		firstResponses.Add(1)
+		go func() {
+			hasResponse := false
+			err := current.engine.WatchRosters(f.Context(), &pb.WatchRostersRequest{RoomIds: roomIDs}, func(response *pb.WatchRostersResponse) error {
+				if !hasResponse {
+					if expectedCount := len(roomIDs) * *takeoverRoomSize; len(response.Changes) < expectedCount {
+						return fmt.Errorf("the first response has %d members, expected at least %d", len(response.Changes), expectedCount)
+					}
+					hasResponse = true
+					firstResponses.Done()
+				}
+				return nil
+			})
+			if !hasResponse {
+				f.Error(err)
+				firstResponses.Done()
+			}
+		}()
+	}
+	firstResponses.Wait()
 }
 
 func (f *takeoverFixture) measureTakeover() {

@@ -30,6 +30,8 @@ type Room struct {
 	HasProofLinks bool
 	// HasBacklog is the result of Store.HasBacklog.
 	HasBacklog bool
+	// HasNoGuestLinks and HasNoGrants are set only if GuestRows.ListLinks and ListCurrentGrants, respectively, have no result.
+	HasNoGuestLinks, HasNoGrants bool
 }
 
 // storedPosition is the value of a position row, in big-endian order.
@@ -120,6 +122,13 @@ func (r RoomReader) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
 	stored.HasBacklog, err = s.HasBacklog(room)
 	if err != nil {
 		return Room{}, err
+	}
+	for prefix, isEmpty := range map[byte]*bool{prefixGuestLink: &stored.HasNoGuestLinks, prefixGrant: &stored.HasNoGrants} {
+		key := encodeRoomKey(prefix, room)
+		*isEmpty = true
+		if err := s.scanRows(key, key, func(_, _ []byte) (bool, error) { *isEmpty = false; return false, nil }); err != nil {
+			return Room{}, err
+		}
 	}
 	stored.GraphSnapshot, err = s.ReadGraphSnapshot(room)
 	if err != nil {

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +18,7 @@ import (
 
 // loadedRoomPrefixes has the first byte of each key that ReadRoom reads. The room's hash follows it.
 const loadedRoomPrefixes = string(prefixEvent) + string(prefixPosition) + string(prefixDeletion) + string(prefixLive) +
-	string(prefixSnapshot) + string(prefixProof) + string(prefixBacklog) + string(prefixReader)
+	string(prefixSnapshot) + string(prefixProof) + string(prefixBacklog) + string(prefixReader) + string(prefixGuestLink) + string(prefixGrant)
 
 // maxWatchedSize bounds the rows in one RoomChanges, which beyond it has IsUnknown.
 const maxWatchedSize = 256 << 20
@@ -94,6 +96,11 @@ func (w *RoomWatch) recordBatch(encoded []byte) {
 	_ = visitWrites(encoded, w.changes.addWrite) // The database has decoded it before.
 }
 
+// ListJoinRecordIDs yields the memberships whose records have changed.
+func (c RoomChanges) ListJoinRecordIDs() iter.Seq[event.MembershipID] {
+	return maps.Keys(c.joinRecords)
+}
+
 // addWrite takes the end of a deleted range as value.
 func (c *RoomChanges) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	const roomKeySize = 1 + len(RoomHash{})
@@ -119,6 +126,9 @@ func (c *RoomChanges) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 		switch isControl := bytes.HasPrefix(key[roomKeySize:], []byte{byte(event.ClassControl)}); {
 		case key[0] == prefixSnapshot, key[0] == prefixEvent && !isControl && !isRange:
 			// A snapshot only saves time, and no load reads call events.
+		case key[0] == prefixGuestLink || key[0] == prefixGrant:
+			change.rows = append(change.rows, pendingRow{key: bytes.Clone(key[:roomKeySize])})
+			c.size += roomKeySize
 		case (key[0] == prefixLive || key[0] == prefixReader) && !isRange, isSet && (key[0] == prefixEvent || key[0] == prefixPosition):
 			change.rows = append(change.rows, pendingRow{key: bytes.Clone(key), value: keepValue()})
 		default:
@@ -140,7 +150,7 @@ func (c *RoomChanges) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	}
 }
 
-// Apply updates the Positions, LiveEntries and OpenReaders of stored, and returns the new control events. It reports false, and leaves stored
+// Apply updates all of stored but its graph, and returns the new control events. It reports false, and leaves stored
 // unusable, if the room must be read again.
 func (c *RoomChange) Apply(stored *Room) (controlEvents []*event.Event, isApplied bool) {
 	if c.needsLoad {
@@ -153,6 +163,10 @@ func (c *RoomChange) Apply(stored *Room) (controlEvents []*event.Event, isApplie
 			err = stored.applyPosition(suffix, row.value)
 		case prefixReader:
 			stored.applyReadLimit(string(suffix), row.value)
+		case prefixGuestLink:
+			stored.HasNoGuestLinks = false
+		case prefixGrant:
+			stored.HasNoGrants = false
 		case prefixLive:
 			err = stored.applyLiveEntry(event.MembershipID(suffix), row.value)
 		default:

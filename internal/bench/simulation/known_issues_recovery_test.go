@@ -77,22 +77,6 @@ func TestRolledBackMajorityResumesNoDepartedDeviceBeforeItsThirdNode(t *testing.
 	})
 }
 
-// P2: TestLeaseInADeferredRoomFiresInTime on a server that needs 20 s to adopt its rooms.
-func TestLeaseFiresInTimeDuringALongAdoption(t *testing.T) {
-	options := Options{AdoptionDelay: 20 * time.Second}
-	if *omitsTrigger {
-		options.AdoptionDelay = 0
-	}
-	simulateNodesWith(t, options, func(f *nodeFixture) {
-		f.devices[0].host.PowerOff() // No resume on another node may need the room.
-		time.Sleep(limits.MaxSilence)
-		getStayDuration := f.startVanishingDevice(1, "vanished")
-		time.Sleep(13 * time.Second)
-		f.nodes[0].CutPower()
-		f.requireStayWithinLimits("vanished", getStayDuration())
-	})
-}
-
 // P3.
 func TestRosterOfASlowlyLoadingRoomIsServedInTime(t *testing.T) {
 	options := Options{ServerCount: 2, RoundTrip: defaultRoundTrip, LoadDuration: 11 * time.Second}

@@ -77,11 +77,25 @@ func (m *Machine) ApplyJoinRecord(record *pb.JoinRecord) bool {
 
 // restoreRecord accepts a nil record.
 func (member *membership) restoreRecord(record *pb.JoinRecord) {
+	member.decodeRecord(record)
+	member.restoreBaseline()
+}
+
+// loadRecord takes the stored record, or nil, of a membership that has no room yet.
+func (member *membership) loadRecord(record *pb.JoinRecord) {
+	member.decodeRecord(record)
+	member.loadedHeadIDs, member.wasStoredAsAbsent = record.GetObservedHeads(), member.usedGrace != 0
+}
+
+func (member *membership) decodeRecord(record *pb.JoinRecord) {
 	member.firstJoin, member.predecessor = record.GetFirstJoin(), record.GetPredecessor()
 	member.usedGrace = time.Duration(record.GetUsedGraceMs()) * time.Millisecond
 	if !member.isNew {
 		member.requestTime, member.joinDelay = cmp.Or(member.requestTime, admission.DecodeRequestTime(record)), admission.DecodeDelay(record)
 	}
+}
+
+func (member *membership) restoreBaseline() {
 	if series := member.predecessor; series != nil && len(admission.ListBaselineIDs(series)) == 0 {
 		// No copy of the baseline remains, but the events that precede the entry have not refused it.
 		series.ControlParents = member.room.state.ListEntryParents(member.entry.ID)

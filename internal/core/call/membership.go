@@ -72,13 +72,19 @@ func (m *Machine) HasMembership(id event.MembershipID) bool { return m.membershi
 // from the disk, a mirror or a peer it stays overdue until the device resumes, or else the membership gets its
 // leave.
 func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
-	added := &membership{room: r, entry: entry, keepAliveAt: m.takeInheritedKeepAlive(entry.ID)}
-	added.isUnresumed = added.keepAliveAt == 0
+	added := &membership{entry: entry}
 	if entry.ID != m.committedID {
-		record := m.host.FindJoinRecord(entry.ID)
-		added.restoreRecord(record)
-		added.loadedHeadIDs, added.wasStoredAsAbsent = record.GetObservedHeads(), added.usedGrace != 0
+		added.loadRecord(m.host.FindJoinRecord(entry.ID))
 	}
+	registerMembership(m, r, added)
+}
+
+// registerMembership completes added, which has only its entry and its stored record.
+func registerMembership(m *Machine, r *Room, added *membership) {
+	entry := added.entry
+	added.room, added.keepAliveAt = r, m.takeInheritedKeepAlive(entry.ID)
+	added.isUnresumed = added.keepAliveAt == 0
+	added.restoreBaseline()
 	if added.isUnresumed && added.firstJoin != nil && added.usedGrace == 0 {
 		added.loadedHeadIDs, r.hasLoadedHeads = r.state.GetGraph().ListHeadIDs(), true
 	}

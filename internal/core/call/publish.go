@@ -41,7 +41,7 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 			update.Entries = append(update.Entries, newRoomEntry(change.Entry))
 		}
 	}
-	if !r.HasPublishedState { // It is also false in the first update.
+	if !r.HasPublishedState || !r.isPublished {
 		r.moderators, r.description = r.describeState()
 		update.Moderators, update.Description, r.HasPublishedState = r.moderators, r.description, true
 	}

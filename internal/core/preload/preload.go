@@ -10,9 +10,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
@@ -26,8 +28,11 @@ type Room struct {
 	// Graph and Stored are a result of graph.Pool.LoadInline. Graph is nil if the room has to be loaded.
 	Graph  *graph.Graph
 	Stored store.Room
-	ID     string
-	Hash   store.RoomHash
+	// Prepared is nil, or derives from Graph and Stored. joinRecords then has the record of each of its memberships, or nil.
+	Prepared    *Prepared
+	joinRecords []*pb.JoinRecord
+	ID          string
+	Hash        store.RoomHash
 	// changedIn is the last write that the Loader has seen.
 	changedIn store.BatchPosition
 	// remoteEntryCount caches the result of CountRemoteEntries if hasRemoteEntryCount is set.
@@ -37,6 +42,9 @@ type Room struct {
 
 // CountRemoteEntries returns the number of live entries whose origin is not serverName. It must follow Loader.Stop.
 func (r *Room) CountRemoteEntries(serverName string) int {
+	if r.Prepared != nil {
+		return len(r.Stored.LiveEntries) - len(r.Prepared.Origins[0].Entries)
+	}
 	if !r.hasRemoteEntryCount {
 		r.hasRemoteEntryCount = true
 		for _, entry := range r.Stored.LiveEntries {
@@ -46,6 +54,15 @@ func (r *Room) CountRemoteEntries(serverName string) int {
 		}
 	}
 	return r.remoteEntryCount
+}
+
+// FindEntry returns the event of a live membership, if the room is preloaded.
+func (r *Room) FindEntry(id event.MembershipID) (eventID event.ID, isFound bool) {
+	index, isFound := r.Stored.FindLiveEntry(id)
+	if !isFound {
+		return eventID, false
+	}
+	return r.Stored.LiveEntries[index].ID, true
 }
 
 // Rooms is what a run begins with.
@@ -83,11 +100,11 @@ func (r Rooms) IsUnchangedSince(room *Room, position store.BatchPosition) bool {
 	return isCovered && (room.changedIn.RunID != position.RunID || room.changedIn.Number <= position.Number)
 }
 
-// List returns a copy of each room for SortByRecency, with its ID, Graph and live entries. Nothing changes those entries after Loader.Stop.
+// List returns a copy of each room for SortByUrgency, with its ID, Graph, Prepared, live entries and open readers. Nothing changes those entries after Loader.Stop.
 func (r Rooms) List() []Room {
 	rooms := make([]Room, 0, len(r.ByID))
 	for _, listed := range r.ByID {
-		copied := Room{ID: listed.ID, Hash: listed.Hash, Graph: listed.Graph, Stored: store.Room{LiveEntries: listed.Stored.LiveEntries}}
+		copied := Room{ID: listed.ID, Hash: listed.Hash, Graph: listed.Graph, Prepared: listed.Prepared, Stored: store.Room{LiveEntries: listed.Stored.LiveEntries, OpenReaders: listed.Stored.OpenReaders}}
 		if listed.changedIn.RunID == r.oldest.RunID {
 			copied.changedIn = listed.changedIn
 		}
@@ -96,10 +113,21 @@ func (r Rooms) List() []Room {
 	return rooms
 }
 
-// SortByRecency puts the most recently changed of a result of List first. The others are in the order of their rows, in which they share blocks.
-func SortByRecency(rooms []Room) {
+// SortByUrgency orders a result of List. The unprepared rooms come first, since an edge may lack their last writes, and then those that
+// await an exchange with another server. Within each class the most recently changed come first, and the others are in the order of their
+// rows, in which they share blocks.
+func SortByUrgency(rooms []Room) {
+	getClass := func(room *Room) int {
+		switch {
+		case room.Prepared == nil:
+			return 0
+		case len(room.Stored.OpenReaders) > 0:
+			return 1
+		}
+		return 2
+	}
 	slices.SortFunc(rooms, func(a, b Room) int {
-		return cmp.Or(cmp.Compare(b.changedIn.Number, a.changedIn.Number), slices.Compare(a.Hash[:], b.Hash[:]))
+		return cmp.Or(cmp.Compare(getClass(&a), getClass(&b)), cmp.Compare(b.changedIn.Number, a.changedIn.Number), slices.Compare(a.Hash[:], b.Hash[:]))
 	})
 }
 
@@ -115,17 +143,20 @@ type Loader struct {
 	rooms Rooms
 	// loadTimes has the rooms that are due for a load.
 	loadTimes map[*Room]clock.Time
+	preparer  preparer
 }
 
 // Start takes the ServerName, Store, Clock and Tuning of options. The Store must not be a leader's view.
-func Start(options graph.Options) *Loader {
+func Start(options graph.Options, review ReviewFunc) *Loader {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Loader{store: options.Store, clock: options.Clock, watch: options.Store.WatchRooms(), cancel: cancel, done: make(chan struct{}), rooms: Rooms{Pool: graph.NewPool(options)}}
+	l.preparer = preparer{serverName: options.ServerName, review: review}
 	go func() {
 		defer close(l.done)
 		for ; ctx.Err() == nil; _ = l.clock.Sleep(ctx, pollInterval) {
 			l.applyChanges()
 			l.loadRooms(ctx)
+			l.prepareRooms(ctx)
 		}
 	}()
 	return l
@@ -155,6 +186,7 @@ func (l *Loader) applyChanges() {
 			// Retention may have changed it while it was not active.
 			l.addRoom(&Room{ID: roomID, Hash: store.HashRoomID(roomID), changedIn: changes.Latest}, now)
 		case !isActive && room != nil:
+			l.preparer.discardPrepared(l.rooms, room)
 			room.discardGraph()
 			delete(l.rooms.ByID, roomID)
 			delete(l.rooms.ByHash, room.Hash)
@@ -166,10 +198,18 @@ func (l *Loader) applyChanges() {
 			if room.changedIn != changes.Latest {
 				room.changedIn = change.Position
 			}
+			l.preparer.discardPrepared(l.rooms, room)
 			room.applyChange(change)
+			l.preparer.scheduleRoom(room, now)
 			if _, isDue := l.loadTimes[room]; room.Graph == nil && !isDue {
 				l.loadTimes[room] = now.Add(reloadDelay)
 			}
+		}
+	}
+	for id := range changes.ListJoinRecordIDs() {
+		if room := l.preparer.roomsByMembership[id]; room != nil {
+			l.preparer.discardPrepared(l.rooms, room)
+			l.preparer.scheduleRoom(room, now)
 		}
 	}
 	l.rooms.JoinRecords.ApplyChanges(changes)
@@ -183,6 +223,7 @@ func (l *Loader) restart(now clock.Time) {
 	listed, _ := ListRooms(l.store)
 	listed.Pool = l.rooms.Pool
 	l.rooms, l.loadTimes = listed, map[*Room]clock.Time{}
+	l.preparer.dueTimes, l.preparer.roomsByMembership = map[*Room]clock.Time{}, map[event.MembershipID]*Room{}
 	for _, room := range listed.ByID {
 		l.addRoom(room, now)
 	}
@@ -231,6 +272,21 @@ func (l *Loader) loadRooms(ctx context.Context) {
 		delete(l.loadTimes, room)
 		if control, stored, _ := l.rooms.Pool.Preload(reader, room.ID); control != nil {
 			room.Graph, room.Stored = control, stored
+			l.preparer.scheduleRoom(room, startedAt)
 		}
+	}
+}
+
+// prepareRooms returns after about a second too.
+func (l *Loader) prepareRooms(ctx context.Context) {
+	startedAt := l.clock.Now()
+	for room, dueAt := range l.preparer.dueTimes {
+		if startedAt < dueAt {
+			continue
+		}
+		if ctx.Err() != nil || l.clock.Now().Sub(startedAt) > time.Second {
+			return
+		}
+		l.preparer.prepareRoom(l.rooms, room)
 	}
 }

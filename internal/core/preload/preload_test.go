@@ -5,18 +5,21 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	"github.com/rollcall/rollcall/internal/wire"
@@ -85,6 +88,15 @@ func (r *testRoom) advancePosition() {
 	})
 }
 
+// describeGraph is a ReviewFunc that names the heads of the graph.
+func describeGraph(control *graph.Graph, _ []PreparedOrigin) Review {
+	return Review{Description: &pb.RoomDescription{State: &pb.RoomState{Name: fmt.Sprint(control.GetState().GetHeads())}}}
+}
+
+func (r *testRoom) getMembershipID(deviceID string) event.MembershipID {
+	return event.ComputeMembershipID(r.id, "@user:a", deviceID, make([]byte, event.PublicKeySize))
+}
+
 func (r *testRoom) addEntry(deviceID string) {
 	key := make([]byte, event.PublicKeySize)
 	added := r.newEvent(&pb.Event{Sender: "@user:a", Content: &pb.Event_CallEntry{CallEntry: &pb.CallEntry{
@@ -111,6 +123,44 @@ func describeRoom(described *Room) string {
 		text += fmt.Sprint(" entry ", entry.ID)
 	}
 	return text + fmt.Sprint(" readers ", described.Stored.OpenReaders)
+}
+
+// checkPrepared compares the Prepared of each room, and all join records, with the store.
+func checkPrepared(t *rapid.T, opened *store.Store, rooms Rooms, isEveryRoomPrepared bool) {
+	reader, records := opened.NewRoomReader(), maps.Clone(rooms.JoinRecords)
+	defer reader.Close()
+	for _, room := range rooms.ByID {
+		if room.Graph == nil {
+			continue
+		}
+		stored := must(reader.ReadRoom(room.Hash, math.MaxInt))
+		if room.Stored.HasNoGuestLinks != stored.HasNoGuestLinks || room.Stored.HasNoGrants != stored.HasNoGrants {
+			t.Fatalf("the preloaded room is %+v, expected %+v", room.Stored, stored)
+		}
+		if room.Prepared == nil {
+			if isEveryRoomPrepared {
+				t.Fatalf("room %s is not prepared", room.ID)
+			}
+			continue
+		}
+		if actual, expected := room.Prepared.Review.Description.State.Name, fmt.Sprint(room.Graph.GetState().GetHeads()); actual != expected {
+			t.Fatalf("the review had the heads %s, expected %s", actual, expected)
+		}
+		entries := room.Prepared.Origins[0].Entries
+		if !slices.EqualFunc(entries, stored.LiveEntries, func(a roster.Entry, b *event.Event) bool { return a.EventID == b.ID && a.UserID == b.Body.Sender }) {
+			t.Fatalf("the prepared entries are %v, expected %v", entries, stored.LiveEntries)
+		}
+		for index, record := range room.joinRecords {
+			if records[entries[index].ID] != nil {
+				t.Fatalf("the join record of prepared entry %d is also in Rooms.JoinRecords", index)
+			} else if record != nil {
+				records[entries[index].ID] = record
+			}
+		}
+	}
+	if expected := must(reader.ReadJoinRecords()); rooms.ByID != nil && !maps.EqualFunc(records, expected, func(a, b *pb.JoinRecord) bool { return proto.Equal(a, b) }) {
+		t.Fatalf("the join records are %v, expected %v", records, expected)
+	}
 }
 
 // describeStore returns what a leader without preloaded rooms loads inline.
@@ -153,10 +203,10 @@ func TestPreloadedRoomsEqualALoad(t *testing.T) {
 			rooms := []*testRoom{createRoom(opened, 0), createRoom(opened, 1)}
 			rooms[0].addEntry("a")
 			transfer := exportStore(opened)
-			loader := Start(newOptions(opened))
+			loader := Start(newOptions(opened), describeGraph)
 			defer loader.Stop()
 			for range rapid.IntRange(1, 12).Draw(t, "step_count") {
-				time.Sleep(time.Duration(rapid.IntRange(0, 3).Draw(t, "poll_count")) * pollInterval)
+				time.Sleep(time.Duration(rapid.SampledFrom([]int{0, 1, 2, 3, 10}).Draw(t, "poll_count")) * pollInterval)
 				r, deviceID := rapid.SampledFrom(rooms).Draw(t, "room"), rapid.StringMatching("[ab]").Draw(t, "device_id")
 				isSet := rapid.Bool().Draw(t, "is_set")
 				writes := map[string]func(){
@@ -174,6 +224,17 @@ func TestPreloadedRoomsEqualALoad(t *testing.T) {
 						limit := stream.ReadLimit{State: rapid.SampledFrom([]stream.ReadLimitState{stream.ReadLimitOpen, stream.ReadLimitClosed, stream.ReadLimitUnknown}).Draw(t, "state")}
 						r.applyWrite(func(batch *store.Batch) { batch.PutReadLimit(r.hash, deviceID, limit) })
 					},
+					"record": func() {
+						id := r.getMembershipID(deviceID)
+						record := &pb.JoinRecord{MembershipId: id[:], UsedGraceMs: rapid.Uint32().Draw(t, "used_grace_ms")}
+						r.applyWrite(func(batch *store.Batch) { batch.PutJoinRecord(record) })
+					},
+					"link": func() {
+						r.applyWrite(func(batch *store.Batch) { batch.PutGuestLink(&pb.GuestLinkRecord{RoomId: r.id, LinkId: deviceID}) })
+					},
+					"grant": func() {
+						r.applyWrite(func(batch *store.Batch) { batch.PutCurrentGrant(r.hash, store.EventKey{}, time.Now()) })
+					},
 					"import": func() {
 						staged := must(opened.StageImport(bufio.NewReader(bytes.NewReader(transfer))))
 						defer staged.Discard()
@@ -186,6 +247,7 @@ func TestPreloadedRoomsEqualALoad(t *testing.T) {
 			if hasReloaded {
 				time.Sleep(reloadDelay + time.Second)
 			}
+			checkPrepared(t, opened, loader.Stop(), hasReloaded)
 			actual, expected := stopLoader(loader), describeStore(opened)
 			if !hasReloaded {
 				maps.DeleteFunc(expected, func(roomID, _ string) bool { return actual[roomID] == "" })
@@ -202,7 +264,7 @@ func TestRoomStaysPreloadedWhileWritesArrive(t *testing.T) {
 		opened := openStore()
 		defer opened.Close()
 		unchanged, busy := createRoom(opened, 0), createRoom(opened, 1)
-		loader := Start(newOptions(opened))
+		loader := Start(newOptions(opened), describeGraph)
 		for index := range 20 {
 			busy.advancePosition()
 			busy.addEntry(fmt.Sprint(index))
@@ -224,7 +286,7 @@ func TestRoomThatAnImportRemovesIsNotPreloaded(t *testing.T) {
 		opened := openStore()
 		defer opened.Close()
 		transfer := exportStore(opened)
-		loader := Start(newOptions(opened))
+		loader := Start(newOptions(opened), describeGraph)
 		removed := createRoom(opened, 0)
 		staged := must(opened.StageImport(bufio.NewReader(bytes.NewReader(transfer))))
 		defer staged.Discard()

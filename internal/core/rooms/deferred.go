@@ -163,12 +163,7 @@ func convertPosition(position *pb.BatchPosition) store.BatchPosition {
 
 // FindEntry implements call.DeferredRooms.
 func (d *DeferredRooms) FindEntry(roomID string, id event.MembershipID) (eventID event.ID, isFound bool) {
-	stored := &d.rooms.ByID[roomID].Stored
-	index, isFound := stored.FindLiveEntry(id)
-	if !isFound {
-		return eventID, false
-	}
-	return stored.LiveEntries[index].ID, true
+	return d.rooms.ByID[roomID].FindEntry(id)
 }
 
 // CountRemoteEntries implements call.DeferredRooms.
@@ -204,7 +199,7 @@ func (d *DeferredRooms) AdoptLoaded(roomID string, control *graph.Graph, stored 
 	d.hasUnpublishedRoom = true
 	switch {
 	case control != nil:
-		t.AddRoom(roomID, stored, control).continueEarlierRun()
+		t.addRoom(roomID, stored, control, deferred.Prepared).continueEarlierRun()
 		if t.waiting[roomID] != nil {
 			t.ResumeWaiting(roomID)
 		}

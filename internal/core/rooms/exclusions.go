@@ -21,6 +21,9 @@ const bindingRemovalProtocolVersion = 2
 // GetExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
 // its peers no longer tell it of leaves. Their members have not left, so that reason is not final.
 func (r *Room) GetExclusion(entry *roster.Entry) pb.LeaveReason {
+	if entry.IsReviewed() {
+		return notExcluded
+	}
 	return exclusionRules{r}.findReason(entry)
 }
 

@@ -25,6 +25,8 @@ type Stage struct {
 	room *Room
 	// grants is nil until loadGrants, so a room without a stage or a hand reads none.
 	grants *grant.Table
+	// hasNoStoredGrants is store.Room.HasNoGrants at the load.
+	hasNoStoredGrants bool
 	// policy is nil after a change of the resolved state.
 	policy *stagePolicy
 	// isStale is set while roster.Entry.Stage may be out of date.
@@ -49,16 +51,20 @@ type stagePolicy struct {
 // noStagePolicy is shared by the rooms without either setting.
 var noStagePolicy = &stagePolicy{joinLevel: roomgraph.LevelOff}
 
+func hasStageSetting(settings roomgraph.Settings) bool {
+	return settings.GetNumber(roomgraph.SendLevel) != roomgraph.LevelOff || settings.GetNumber(roomgraph.JoinCallLevel) != roomgraph.LevelOff
+}
+
 func (s *Stage) getPolicy() *stagePolicy {
 	if s.policy != nil {
 		return s.policy
 	}
 	r := s.room
 	settings := r.GetSettings()
-	sendLevel, joinLevel := settings.GetNumber(roomgraph.SendLevel), settings.GetNumber(roomgraph.JoinCallLevel)
-	if s.policy = noStagePolicy; sendLevel == roomgraph.LevelOff && joinLevel == roomgraph.LevelOff {
+	if s.policy = noStagePolicy; !hasStageSetting(settings) {
 		return s.policy
 	}
+	sendLevel, joinLevel := settings.GetNumber(roomgraph.SendLevel), settings.GetNumber(roomgraph.JoinCallLevel)
 	state, levels, moderators := r.GetState(), map[string]int64{}, map[string]bool{}
 	maps.Copy(levels, state.GetPowerLevels().GetUsers())
 	for _, userID := range state.ListModerators() {
@@ -156,8 +162,12 @@ func (s *Stage) previewJoin(userID string) (isClosed, forbidsSending bool) {
 func (s *Stage) loadGrants() *grant.Table {
 	if s.grants == nil {
 		// Only a loaded table writes these rows, so the open batch has none.
-		stored, err := store.ListCurrentGrants(s.room.table.Store, s.room.Hash)
-		s.room.table.CheckStore(err)
+		var stored []store.CurrentGrant
+		if !s.hasNoStoredGrants {
+			var err error
+			stored, err = store.ListCurrentGrants(s.room.table.Store, s.room.Hash)
+			s.room.table.CheckStore(err)
+		}
 		s.grants, s.isStale, s.wallDates = &grant.Table{}, true, map[event.ID]time.Time{}
 		for _, current := range stored {
 			s.addGrant(current.Event)

@@ -8,6 +8,9 @@ import (
 
 // isSuspect is Roster.IsSuspect. The revocation of a server ends the suspicions that it has caused.
 func (r *Room) isSuspect(entry *roster.Entry) (isSuspect bool) {
+	if entry.IsReviewed() {
+		return false
+	}
 	// The target of a retained ban is listed until its own server has applied the ban, since rosters must agree.
 	if isSuspect = r.GetState().HasRetainedBan(entry.UserID); isSuspect && !entry.IsUnconfirmed() {
 		r.table.Logger.Warn("a banned user is in the call, and gets no keys from this server; repeat the ban", "room", r.ID, "user", entry.UserID)

@@ -15,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/account"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/loopstate"
+	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
@@ -151,9 +152,15 @@ func (r *Room) runTimers() bool {
 
 // AddRoom registers a room that was loaded or is new.
 func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) *Room {
+	return t.addRoom(roomID, stored, control, nil)
+}
+
+// addRoom takes ownership of prepared, which is nil or derives from stored and control.
+func (t *Table) addRoom(roomID string, stored store.Room, control *graph.Graph, prepared *preload.Prepared) *Room {
 	r := &Room{table: t, Hash: store.HashRoomID(roomID), Control: control, openReaders: stored.OpenReaders, usedAt: t.Now}
 	r.Backlog.Room, r.Attendees = r, Attendees{room: r, departures: departureLog{room: r, incompleteAt: t.Now}}
-	r.Admissions.room = r
+	r.Admissions.room, r.Stage.hasNoStoredGrants = r, stored.HasNoGrants
+	r.Admissions.hasReviewedLinks = stored.HasNoGuestLinks && t.Recovery.IsServing() // A replay may add some.
 	r.sync = roomsync.New(roomFacts{r}, t.Outages, t.Now)
 	if !t.Recovery.HasReplayed() {
 		r.sync.MarkPartOfStart()
@@ -166,6 +173,10 @@ func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) 
 	t.Loaded[roomID] = r
 	control.Open()
 	r.resetParticipants()
+	if prepared != nil {
+		addPreparedEntries(r, prepared)
+		stored.LiveEntries = nil
+	}
 	for _, entry := range stored.LiveEntries {
 		r.applyEntry(r.EnsureOrigin(entry.Stream.Origin), entry, false)
 	}

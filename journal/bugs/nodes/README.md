@@ -57,3 +57,4 @@
 - [A voter without space for a copy of the store looked healthy](node-without-space-for-a-copy-looks-healthy.md)
 - [`node remove` said that a stopped node was running](stopped-node-counts-as-running.md)
 - [While nothing committed, the live devices of a restarted node were hidden as silent](restarted-node-hides-live-devices.md)
+- [A silent device stayed listed during a long adoption](long-adoption-delays-a-lease.md)
