@@ -100,6 +100,8 @@ type Options struct {
 	AdoptionDelay time.Duration
 	// BeforeJoin is nil outside the simulation, where it takes the time that a slow event loop needs for a Join.
 	BeforeJoin func()
+	// BeforeIteration is the same for each iteration.
+	BeforeIteration func()
 	// GraphTuning is nil outside tests and the simulation.
 	GraphTuning *graph.Tuning
 	Limits      Limits

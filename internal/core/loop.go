@@ -147,6 +147,9 @@ func (e *Engine) runIteration(change func() error) (err error) {
 	e.replication.SetTime(e.loop.Now)
 	e.calls.SetTime(e.loop.Now)
 	e.detectStall(gap, pause)
+	if e.options.BeforeIteration != nil {
+		e.options.BeforeIteration()
+	}
 	err = change()
 	e.executeEffects()
 	return err

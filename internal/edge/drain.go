@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 const (
@@ -53,4 +54,10 @@ func (e *Edge) GetLoad() (sessionCount int, isBehind bool) {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
 	return len(e.sessions), e.overload.isOverloaded.Load() || time.Duration(e.overload.pace.Load()) > noticeablePace
+}
+
+// IsShortOfOwnResources reports whether the edge sheds joins for a cause that another node need not share.
+func (e *Edge) IsShortOfOwnResources() bool {
+	shortage := e.options.Budget.GetStatus().Shortage
+	return shortage != budget.CoreShortage && e.options.Clock.Now().Sub(clock.Time(e.overload.overloadedAt.Load())) < overloadLinger
 }

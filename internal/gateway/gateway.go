@@ -56,6 +56,10 @@ type Options struct {
 	RefuseSupersededWrite func(ctx context.Context) error
 	// ShouldMoveDevices, if set, reports whether a device that has just joined should move to another node.
 	ShouldMoveDevices func() bool
+	// ShouldRedirectJoin, if set, reports whether another node would admit a join that this one has just shed.
+	ShouldRedirectJoin func() bool
+	// ShouldRedirectHandshake, if set, reports whether this node lacks the CPU time for any joiner, and another node has it.
+	ShouldRedirectHandshake func() bool
 	// InspectDevices describes the devices of a room on this node.
 	InspectDevices func(roomID string) *pb.NodeInspection
 	// IsDeviceListed reports whether a device is in a roster that this node has from the last leader.
@@ -83,6 +87,7 @@ type Gateway struct {
 	memberAddresses memberAddressTable
 	cpu             cpuQueues
 	heartbeats      heartbeatWheel
+	redirects       redirectLimiter
 	poller          tcp.Poller
 	// nodeTransport is nil for a server of one node.
 	nodeTransport *http.Transport

@@ -385,7 +385,7 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 	case join != nil && !join.GetIsResume() && !join.GetIsRejoin():
 		if err := r.session.AdmitJoin(ctx, join); err != nil {
 			r.session.Send(markRevocation, NoWrite)
-			r.closeIfCPUExhausted(err)
+			r.closeShedJoiner(err)
 			return err
 		}
 		// P6: the mark does not wait for the snapshot, because the lease may start without one being delivered.
@@ -419,15 +419,6 @@ func (r *reader) closeForToken() error {
 	r.session.Close()
 	r.beginClose(reasonRefused, err)
 	return err
-}
-
-// closeIfCPUExhausted sends a shed joiner back to the listener's queue. Its keep-alives and retries would cost half as
-// much as a member, and nothing else bounds the number of such joiners.
-func (r *reader) closeIfCPUExhausted(cause error) {
-	if r.gateway.options.Budget.IsCPUExhausted() && r.markSentAt == 0 {
-		r.session.Close()
-		r.beginClose(reasonRefused, cause)
-	}
 }
 
 var markRevocation = &pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{}}}

@@ -88,6 +88,8 @@ func (n *Node) saveLog(batch *store.Batch, needsSync bool) error {
 		return err
 	}
 	n.log.syncedCommitIndex = n.log.state.CommitIndex // A failure ends Run.
+	n.logSync.startedAt.Store(int64(n.options.Clock.Now()))
+	defer n.logSync.recordEnd(n.options.Clock)
 	return n.options.Store.Sync()
 }
 

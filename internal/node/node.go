@@ -96,10 +96,13 @@ type Node struct {
 	status       atomic.Pointer[Status]
 	publishMutex sync.Mutex
 	watchdog     watchdog
+	logSync      syncTimer
 	// problem is the argument of SetProblem.
 	problem atomic.Pointer[string]
 	// failedChecks is the argument of SetFailedChecks.
 	failedChecks atomic.Pointer[[]*pb.HealthCheck]
+	// capacity is the argument of SetCapacity, or nil.
+	capacity atomic.Pointer[pb.NodeCapacity]
 	// copyProblem is set from a failure to store a copy of the leader's store, until the log next grows.
 	copyProblem string
 	// servedPurgeRequest is the last result of Store.FindServedPurgeRequest. Run owns it.

@@ -193,7 +193,7 @@ func (n *Node) sendReports() {
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
 		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, SuspectsLeader: n.leaderWatch.isSuspected, DeviceUrl: n.options.DeviceURL,
 		RoomVersion: event.LatestRoomVersion, StoreFormat: storeFormat, IsContinuous: n.guard.isContinuous, RemainingGuardMs: uint32(n.guard.getRemainingWait(n.now).Milliseconds()),
-		Problem: n.getProblem(), FailedChecks: *n.failedChecks.Load(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
+		Problem: n.getProblem(), FailedChecks: *n.failedChecks.Load(), Capacity: n.capacity.Load(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()

@@ -172,7 +172,7 @@ func (n *Node) describeProblem(p *peer, member *pb.GroupMember) string {
 	case p.report.NodeId != member.NodeId:
 		return "it has not joined with its new database yet"
 	case n.isWaitingForDisk(p) && p.diskNoticeAt.Sub(p.reportedAt) >= silenceTimeout:
-		return slowProblem
+		return SlowDiskProblem
 	default:
 		return ""
 	}
@@ -196,11 +196,11 @@ func (n *Node) listNodes() (nodes []*pb.NodeStatus) {
 			if p.isRefused() {
 				listed.Problem = OutdatedProblem
 			} else if listed.IsReachable {
-				listed.Problem, listed.FailedChecks = n.describeProblem(p, member), p.report.FailedChecks
+				listed.Problem, listed.FailedChecks, listed.Capacity = n.describeProblem(p, member), p.report.FailedChecks, p.report.Capacity
 			}
 		} else if member.Address == n.options.Address {
 			listed.IsReachable, listed.IsLeader, listed.Version = true, n.leadership != nil, n.options.Version
-			listed.Problem, listed.FailedChecks = n.getProblem(), *n.failedChecks.Load()
+			listed.Problem, listed.FailedChecks, listed.Capacity = n.getProblem(), *n.failedChecks.Load(), n.capacity.Load()
 		}
 		if applied := n.group.Applied.Index; n.leadership != nil {
 			listed.LagEntryCount = applied - min(applied, n.getStoredIndex(member))

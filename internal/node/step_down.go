@@ -18,7 +18,7 @@ func (n *Node) getProblem() string {
 	return cmp.Or(*n.problem.Load(), n.copyProblem)
 }
 
-// findSuccessor returns the responsive voter with the longest log, preferring one without a problem, or nil.
+// findSuccessor returns the responsive voter with the longest log, preferring one without a problem and then a much faster one, or nil.
 func (n *Node) findSuccessor() (successor *peer) {
 	var successorIndex uint64
 	for _, member := range n.group.Members {
@@ -28,7 +28,7 @@ func (n *Node) findSuccessor() (successor *peer) {
 		}
 		index, order := n.getProgress(member.NodeId).Match, 0
 		if successor != nil {
-			order = countTrue(successor.report.Problem != "") - countTrue(p.report.Problem != "")
+			order = cmp.Or(countTrue(successor.report.Problem != "")-countTrue(p.report.Problem != ""), compareAvailability(p.report.Capacity, successor.report.Capacity))
 		}
 		if index > 0 && (order > 0 || order == 0 && index > successorIndex) {
 			successor, successorIndex = p, index

@@ -21,7 +21,8 @@ const (
 	maxDiskWait = 10 * time.Second
 
 	blockedReason = "this node's disk does not respond"
-	slowProblem   = "its disk is slow"
+	// SlowDiskProblem is the NodeStatus.problem of a node whose fsyncs are slow.
+	SlowDiskProblem = "its disk is slow"
 )
 
 // watchdog measures the current round of Run. It counts intervals, so a pause of the process adds only one.

@@ -18,6 +18,7 @@ type member interface {
 	AwaitLeader(ctx context.Context) (*node.Leader, error)
 	SetProblem(problem string)
 	SetFailedChecks(checks []*pb.HealthCheck)
+	SetCapacity(capacity *pb.NodeCapacity)
 	HandOver(ctx context.Context)
 }
 

@@ -58,7 +58,16 @@ func (n *nodeState) spliceToLeader(leader *node.Leader, socket net.Conn) {
 		socket.Close() // The peer dials again.
 		return
 	}
-	link.Splice(leader.Context, socket, dialed, maxPeerSilence)
+	ctx, cancel := context.WithCancel(leader.Context)
+	defer cancel()
+	n.splices.Store(socket, cancel)
+	defer n.splices.Delete(socket)
+	link.Splice(ctx, socket, dialed, maxPeerSilence)
+}
+
+// endSplices makes the peers dial again. They dial all nodes at once and keep the first link, which a slow node does not complete.
+func (n *nodeState) endSplices() {
+	n.splices.Range(func(_, cancel any) bool { cancel.(context.CancelFunc)(); return true })
 }
 
 // forwardingRoute has the connection to one leader.

@@ -45,6 +45,7 @@ type healthState struct {
 func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	checks := append(checkDirectory(s.Directory),
 		s.checkRetention(),
+		s.keys.checkQueues(current),
 		newHealthCheck("signing_key", s.checkSigningKey(), "the directory names it as current"),
 		newHealthCheck("single_instance", s.checkSingleInstance(current), "no other copy of this server has been seen"),
 	)
@@ -81,8 +82,9 @@ func (h *healthState) checkProviders() (checks []*pb.HealthCheck) {
 }
 
 // listFailedLocalChecks returns the failed checks that can differ between nodes, in the form for a node's report.
-func (h *healthState) listFailedLocalChecks(holder *directory.Holder) (failed []*pb.HealthCheck) {
-	for _, check := range append(checkDirectory(holder), h.checkProviders()...) {
+func (s *server) listFailedLocalChecks() (failed []*pb.HealthCheck) {
+	current, _ := s.peekRun() // Only a leader has one.
+	for _, check := range slices.Concat(checkDirectory(s.Directory), s.health.checkProviders(), []*pb.HealthCheck{s.keys.checkQueues(current)}) {
 		if check.Level == pb.HealthLevel_HEALTH_LEVEL_FAILED {
 			check.Detail = strings.ToValidUTF8(check.Detail[:min(len(check.Detail), maxReportedDetailSize)], "")
 			failed = append(failed, check)
@@ -132,6 +134,19 @@ func checkProvider(status auth.ProviderStatus) *pb.HealthCheck {
 		check.Level, check.Detail = max(check.Level, pb.HealthLevel_HEALTH_LEVEL_WARNING), check.Detail+"; refused "+refusal
 	}
 	return check
+}
+
+// checkQueues covers this node's links. current may be nil.
+func (k *keyRoutes) checkQueues(current *run) *pb.HealthCheck {
+	peerNames := k.network.ListKeyBacklogs()
+	if current != nil {
+		peerNames = append(peerNames, current.network.ListKeyBacklogs()...)
+	}
+	var failure error
+	if slices.Sort(peerNames); len(peerNames) > 0 {
+		failure = fmt.Errorf("media keys wait for over %v on the link to %s; check its bandwidth, and that server's load", federation.MaxKeyWait, strings.Join(slices.Compact(peerNames), ", "))
+	}
+	return newHealthCheck("key_queue", failure, "no link delays media keys")
 }
 
 // checkQuotas takes a subjectFormat with one verb, for the peer's name.

@@ -25,7 +25,7 @@ type keyRoutes struct {
 	network *federation.KeyNetwork
 
 	mutex sync.Mutex // guards the fields below
-	// followedAt is the last time at which this node did not lead other voters, and connectedAt at which it was not cut off.
+	// followedAt is the last time at which this node did not lead other voters, and connectedAt at which it could pass keys on.
 	followedAt, connectedAt clock.Time
 }
 
@@ -76,7 +76,7 @@ func (k *keyRoutes) run(ctx context.Context) {
 		if !status.IsLeader || len(s.selectOtherNodes(isVoting)) == 0 {
 			k.followedAt = now
 		}
-		if !status.IsCutOff && s.nodes.checkAccepting() == nil {
+		if !status.IsCutOff && !s.nodes.isEvacuating.Load() && s.nodes.checkAccepting() == nil {
 			k.connectedAt = now
 		}
 		k.mutex.Unlock()
@@ -93,7 +93,7 @@ func (k *keyRoutes) listMeshAddresses() []string {
 }
 
 // isAccepting reports whether this node should end key links. A leader leaves that work to the others, and a node that is cut
-// off or stopping could not pass the keys on.
+// off, slow or stopping could not pass the keys on in time.
 func (k *keyRoutes) isAccepting() bool {
 	s := k.server
 	if s.nodes == nil {

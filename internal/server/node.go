@@ -61,8 +61,14 @@ type nodeState struct {
 	isDraining atomic.Bool
 	majority   majorityHistory
 	steering   deviceSteering
+	// availability is the latest measurement.
+	availability atomic.Pointer[availability]
+	// splices has the cancel function of each connection of a peer that this node passes to the leader, by its socket.
+	splices sync.Map
 	// forwarding is where API requests go, for the latest leader that got one.
 	forwarding atomic.Pointer[forwardingRoute]
+	// isEvacuating is set while this node sends its work to the others because it has stalled or lacks CPU time.
+	isEvacuating atomic.Bool
 	// reads are those of the store, and probes those of the core.
 	reads, probes stallMonitor
 	// predialed maps the name of a peer to a *predialedSocket.
@@ -94,6 +100,7 @@ func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) 
 	state := &nodeState{links: links, peerListener: peerListener, edgeID: rand.Uint64()}
 	state.observer = s.newObserver(links)
 	state.keyProblem.Store(new(""))
+	state.availability.Store(&availability{share: 1})
 	s.FS = monitoredFS{cmp.Or(s.FS, vfs.Default), &state.reads}
 	group.Go(func() error { links.Serve(ctx, nodeListener); return nil })
 	context.AfterFunc(ctx, func() { peerListener.Close() })

@@ -10,8 +10,9 @@ import (
 // stallMonitor finds operations that do not return, without depending on their goroutines. It counts polls, so a pause of the
 // process adds only one. It is safe for concurrent use.
 type stallMonitor struct {
-	mutex     sync.Mutex // guards the fields below
-	pollCount int
+	mutex       sync.Mutex // guards the fields below
+	pollCount   int
+	longestWait time.Duration
 	// runningCounts has the running operations, by the pollCount at their start.
 	runningCounts map[int]int
 }
@@ -42,9 +43,16 @@ func (m *stallMonitor) pollLongestWait() time.Duration {
 	for startedAt := range m.runningCounts {
 		oldest = min(oldest, startedAt)
 	}
-	wait := time.Duration(m.pollCount-oldest) * nodePollInterval
+	m.longestWait = time.Duration(m.pollCount-oldest) * nodePollInterval
 	m.pollCount++
-	return wait
+	return m.longestWait
+}
+
+// getLongestWait returns the last result of pollLongestWait.
+func (m *stallMonitor) getLongestWait() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.longestWait
 }
 
 // monitoredFS reports the reads of files to a stallMonitor. A write that blocks stops Node.Run or the core, which have

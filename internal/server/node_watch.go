@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// stallTimeout is the wait for a read, or for any progress of the core, from which a node hands over its work. The successor
+	// stallTimeout is the wait for a read, or for any progress of the core, from which a node has no availability. The successor
 	// of a core that is merely busy would have more to do.
 	stallTimeout = 3 * time.Second
 	// repeatedStallTimeout applies for stallMemory after a stall, so that nodes whose disks are all slow do not pass the
@@ -23,7 +24,7 @@ const (
 	stallProblem = "a read of its disk or a turn of its core does not return"
 )
 
-var errStalled = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server is not ready: this node has stalled")
+var errStalled = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server is not ready: this node has stalled or lacks CPU time")
 
 // probeCore passes the readiness of the core to the other nodes while this one leads, until ctx ends. It blocks with the core.
 func (s *server) probeCore(ctx context.Context) {
@@ -46,12 +47,12 @@ func (s *server) watchSigningKey(ctx context.Context) {
 		}
 		s.nodes.keyProblem.Store(&problem)
 		if local := s.nodes.getMember(); local != nil {
-			local.SetFailedChecks(s.health.listFailedLocalChecks(s.Directory))
+			local.SetFailedChecks(s.listFailedLocalChecks())
 		}
 	}
 }
 
-// stallDetector decides whether a node hands over its work.
+// stallDetector finds a read or a turn of the core that does not return.
 type stallDetector struct {
 	stalledAt clock.Time
 	isStalled bool
@@ -66,14 +67,14 @@ func (d *stallDetector) observeWaits(now clock.Time, probeWait, readWait time.Du
 		d.progressCount, d.idleDuration = progressCount, nodePollInterval
 	}
 	wait := max(min(probeWait, d.idleDuration), readWait)
-	d.isStalled = max(wait, probeWait) >= repeatedStallTimeout || wait >= stallTimeout && (d.isStalled || now.Sub(d.stalledAt) >= stallMemory)
+	d.isStalled = wait >= repeatedStallTimeout || wait >= stallTimeout && (d.isStalled || now.Sub(d.stalledAt) >= stallMemory)
 	if d.isStalled {
 		d.stalledAt = now
 	}
 	return d.isStalled
 }
 
-// watchNode sends the devices to other nodes while this one is cut off, unlinked or stalled, until ctx ends. It still accepts
+// watchNode sends the devices to other nodes while this one is cut off, unlinked, stalled or starved, until ctx ends. It still accepts
 // them first, so that their resumes count if no other node is up either. It waits for neither the disk nor the core.
 func (s *server) watchNode(ctx context.Context, local member) {
 	connectedAt, linkedAt, term := s.Clock.Now(), s.Clock.Now(), uint64(0)
@@ -86,11 +87,18 @@ func (s *server) watchNode(ctx context.Context, local member) {
 		if runErr == nil {
 			progressCount = current.engine.GetProgressCount()
 		}
-		isStalled := stalls.observeWaits(now, probeWait, s.nodes.reads.pollLongestWait(), progressCount)
-		if isStalled {
-			local.SetProblem(stallProblem)
-		} else {
-			local.SetProblem(*s.nodes.keyProblem.Load())
+		measured := *s.nodes.availability.Load()
+		if stalls.observeWaits(now, probeWait, s.nodes.reads.pollLongestWait(), progressCount) {
+			measured = availability{cause: causeStall}
+		}
+		problem := measured.describeProblem(status.Nodes, s.Config.Nodes.Address)
+		local.SetProblem(cmp.Or(problem, *s.nodes.keyProblem.Load()))
+		local.SetCapacity(&pb.NodeCapacity{AvailabilityPercent: measured.statedPercent, LoadPercent: s.nodes.steering.load.Load()})
+		// The edge and the key routes use no fsync.
+		isEvacuating := status.HasHealthyLeader && problem != "" && measured.cause != causeSync
+		if wasEvacuating := s.nodes.isEvacuating.Swap(isEvacuating); isEvacuating && !wasEvacuating {
+			s.Logger.Warn("sending the devices and the links of peers to other nodes", "problem", problem)
+			s.nodes.endSplices()
 		}
 		// Without a successor the node goes on leading. The next probe that returns replaces this reason.
 		if runErr == nil && probeWait >= repeatedStallTimeout {
@@ -108,7 +116,7 @@ func (s *server) watchNode(ctx context.Context, local member) {
 			s.edge.ShedConnections(nodePollInterval, errCutOff)
 		case now.Sub(linkedAt) >= unlinkedTimeout:
 			s.edge.ShedConnections(nodePollInterval, errUnlinked)
-		case status.HasHealthyLeader && (isStalled || endedRunDuration >= cutOffTimeout):
+		case isEvacuating || status.HasHealthyLeader && endedRunDuration >= cutOffTimeout:
 			s.edge.ShedConnections(nodePollInterval, errStalled)
 		}
 		// The requests and roster streams of a run that cannot stop would neither be answered nor fail.

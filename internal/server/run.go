@@ -366,6 +366,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		DescribeRequest:   describeRequest,
 		AdoptionDelay:     s.AdoptionDelay,
 		BeforeJoin:        s.BeforeJoin,
+		BeforeIteration:   s.BeforeIteration,
 		GraphTuning:       s.GraphTuning,
 		HasOtherNodes:     r.leadership != nil,
 		IsAwaitingNode:    r.isAwaitingNode,

@@ -58,7 +58,7 @@ type Options struct {
 	Version string
 	// Terminate, when closed, ends Run as the end of its context does, but one of several nodes first hands its work to the others.
 	Terminate <-chan struct{}
-	// ReadCPUUsage keeps a reserve of CPU time for running calls. It is nil if the server shares its process.
+	// ReadCPUUsage keeps a reserve of CPU time for running calls. It is called concurrently, and is nil if the server shares its process.
 	ReadCPUUsage func() cpu.Usage
 	// GetLogDropCount returns the number of lines that Logger has dropped. It is nil if Logger drops none.
 	GetLogDropCount func() uint64
@@ -77,8 +77,8 @@ type Options struct {
 	Directory *directory.Holder
 	// AdoptionDelay is that of core.Options.
 	AdoptionDelay time.Duration
-	// BeforeJoin is that of core.Options.
-	BeforeJoin func()
+	// BeforeJoin and BeforeIteration are those of core.Options.
+	BeforeJoin, BeforeIteration func()
 	// BeforeApply is that of store.Options.
 	BeforeApply func(size, rowCount int)
 	// BeforeReplication is nil outside the simulation, where it takes the time that a slow processor needs for size bytes of a peer's lane.
@@ -195,8 +195,14 @@ func (s *server) serve(ctx context.Context) error {
 
 		ReportResumeProbe: s.edge.ReportResumeProbe,
 		ShouldMoveDevices: func() bool { return s.nodes != nil && s.nodes.steering.shouldMoveDevices.Load() },
-		InspectDevices:    edge.Inspector{Edge: s.edge}.InspectDevices,
-		IsDeviceListed:    s.edge.IsDeviceListed,
+		ShouldRedirectJoin: func() bool {
+			return s.nodes != nil && s.nodes.steering.hasRedirectTarget.Load() && s.edge.IsShortOfOwnResources()
+		},
+		ShouldRedirectHandshake: func() bool {
+			return s.nodes != nil && (s.nodes.isEvacuating.Load() || s.nodes.steering.hasRedirectTarget.Load() && packets.IsCPUExhausted())
+		},
+		InspectDevices: edge.Inspector{Edge: s.edge}.InspectDevices,
+		IsDeviceListed: s.edge.IsDeviceListed,
 		LacksMembership: func(ctx context.Context, userID, deviceID string) (bool, error) {
 			current, err := s.peekRun()
 			if err != nil {
@@ -243,6 +249,10 @@ func (s *server) serve(ctx context.Context) error {
 	group.Go(func() error { s.keys.run(groupContext); return nil })
 	if s.nodes != nil {
 		group.Go(func() error { s.nodes.steering.run(groupContext, s); return nil })
+		group.Go(func() error {
+			s.nodes.measureAvailability(groupContext, &s.Options, budgetOptions.WaitForBacklog)
+			return nil
+		})
 	}
 	group.Go(func() error { return s.gateway.Serve(groupContext, listener) })
 	group.Go(func() error { return s.supervise(groupContext) })

@@ -17,8 +17,9 @@ const (
 	// defaultLeaderDeviceCount costs a leader little. A small server therefore never moves a device.
 	defaultLeaderDeviceCount = 1000
 	steeringInterval         = 500 * time.Millisecond
-	// takeoverMoveDelay leaves a new leader's core to the rooms and the resumes of its failover.
-	takeoverMoveDelay = 15 * time.Second
+	// recoveryMoveDelay follows a failover, and each sign that another node is not healthy. It leaves the nodes to the rooms and the
+	// resumes of that fault, and spans the gaps in one that comes and goes, such as a slow fsync.
+	recoveryMoveDelay = 15 * time.Second
 	// maxCPUShare is where a node sheds joins, and so counts as full.
 	maxCPUShare = 0.7
 	fullLoad    = 100
@@ -37,17 +38,18 @@ type deviceSteering struct {
 	// hub is set while this node leads.
 	hub               atomic.Pointer[edgelink.Hub]
 	shouldMoveDevices atomic.Bool
+	// hasRedirectTarget is set while another node is healthy and has spare capacity.
+	hasRedirectTarget atomic.Bool
 }
 
 // run keeps the decision current until ctx ends.
 func (d *deviceSteering) run(ctx context.Context, s *server) {
-	var meter cpu.Meter
 	var previous cpu.Usage
 	var cpuLoad float64
-	var takeoverEndsAt clock.Time
+	var movesResumeAt clock.Time
 	for measuredAt := s.Clock.Now(); s.Clock.Sleep(ctx, steeringInterval) == nil; {
 		if now := s.Clock.Now(); s.ReadCPUUsage != nil {
-			usage := meter.ReadUsage()
+			usage := s.ReadCPUUsage()
 			// The mean of about 2 s.
 			cpuLoad += ((usage.Time-previous.Time).Seconds()/now.Sub(measuredAt).Seconds()/usage.Capacity/maxCPUShare - cpuLoad) / 4
 			previous, measuredAt = usage, now
@@ -61,21 +63,28 @@ func (d *deviceSteering) run(ctx context.Context, s *server) {
 			load = fullLoad
 		}
 		d.load.Store(min(load, fullLoad))
+		nodes := s.getNodeStatus().Nodes
+		d.hasRedirectTarget.Store(slices.ContainsFunc(nodes, func(listed *pb.NodeStatus) bool {
+			return listed.Address != s.Config.Nodes.Address && isHealthy(listed) && listed.Capacity != nil && listed.Capacity.LoadPercent < spareLoad
+		}))
 		// The first leader of a new server has had no device before.
-		if d.hub.Load() == nil && sessionCount > 0 {
-			takeoverEndsAt = s.Clock.Now().Add(takeoverMoveDelay)
+		hasUnhealthyNode := slices.ContainsFunc(nodes, func(listed *pb.NodeStatus) bool { return !isHealthy(listed) })
+		if (d.hub.Load() == nil || hasUnhealthyNode) && sessionCount > 0 {
+			movesResumeAt = s.Clock.Now().Add(recoveryMoveDelay)
 		}
-		canAffordResumes := !isBehind && s.Clock.Now() >= takeoverEndsAt
-		d.shouldMoveDevices.Store(canAffordResumes && sessionCount >= cmp.Or(s.LeaderDeviceCount, defaultLeaderDeviceCount) && d.haveOthersRoom(s.getNodeStatus().Nodes))
+		canAffordResumes := !isBehind && s.Clock.Now() >= movesResumeAt
+		d.shouldMoveDevices.Store(canAffordResumes && sessionCount >= cmp.Or(s.LeaderDeviceCount, defaultLeaderDeviceCount) && d.haveOthersRoom(len(nodes)-1))
 	}
 }
 
-// haveOthersRoom is false during the loss of a node, whose devices must not lose time.
-func (d *deviceSteering) haveOthersRoom(nodes []*pb.NodeStatus) bool {
+func isHealthy(listed *pb.NodeStatus) bool { return listed.IsReachable && listed.Problem == "" }
+
+// haveOthersRoom reports whether this node leads, and all otherCount nodes are linked to it and have spare capacity.
+func (d *deviceSteering) haveOthersRoom(otherCount int) bool {
 	hub := d.hub.Load()
-	if hub == nil || slices.ContainsFunc(nodes, func(listed *pb.NodeStatus) bool { return listed.Problem != "" }) {
+	if hub == nil {
 		return false
 	}
 	linkedCount, highestLoad := hub.GetFollowerLoad()
-	return linkedCount > 0 && linkedCount == len(nodes)-1 && highestLoad < max(spareLoad, d.load.Load())
+	return linkedCount > 0 && linkedCount == otherCount && highestLoad < max(spareLoad, d.load.Load())
 }

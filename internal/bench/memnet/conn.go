@@ -161,7 +161,7 @@ func (c *conn) RemoteAddr() net.Addr { return c.remote }
 
 // checkUsable waits on changed while the host is paused, and then checks for a close and deadline.
 func (c *conn) checkUsable(changed *condition, deadline *time.Time) error {
-	for c.host.isPaused && !c.isClosed {
+	for c.host.isStopped() && !c.isClosed {
 		c.host.network.waitForChange(changed, nil)
 	}
 	switch {
@@ -182,6 +182,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 			return 0, newOpError("read", c.remote, err)
 		}
 		if size := p.readArrived(buffer); size > 0 || len(buffer) == 0 {
+			c.host.delayRead()
 			return size, nil
 		}
 		head := p.getHead()

@@ -28,8 +28,12 @@ type Host struct {
 	// limit is nil for a host that can send any number of packets.
 	limit *packetLimit
 
-	isPaused, isPoweredOff bool
-	resumed                condition
+	// readDuration is the argument of SetReadDuration, and readsEndAt when the reads so far will have taken it.
+	readDuration time.Duration
+	readsEndAt   time.Time
+
+	isPaused, isThrottled, isPoweredOff bool
+	resumed                             condition
 	// lostConns are the connections that PowerOff ended without telling their peers.
 	lostConns []*conn
 }
@@ -128,7 +132,7 @@ func (h *Host) connect(ctx context.Context, remote address) (*conn, error) {
 
 // sleepUntil waits until instant has come and the host is not paused.
 func (h *Host) sleepUntil(ctx context.Context, instant time.Time) error {
-	for ctx.Err() == nil && (h.isPaused || !hasPassed(instant)) {
+	for ctx.Err() == nil && (h.isStopped() || !hasPassed(instant)) {
 		if hasPassed(instant) {
 			h.network.waitForChange(&h.resumed, ctx.Done())
 		} else {
@@ -152,10 +156,32 @@ func (h *Host) allocateAddress() address {
 
 // Pause blocks the host's Read, Write, Accept and Dial calls, deadlines included, like SIGSTOP. Its
 // kernel still completes inbound dials and buffers data. Close still works.
-func (h *Host) Pause() { h.setPaused(true) }
+func (h *Host) Pause() { h.setStopFlag(&h.isPaused, true) }
 
 // Resume ends Pause.
-func (h *Host) Resume() { h.setPaused(false) }
+func (h *Host) Resume() { h.setStopFlag(&h.isPaused, false) }
+
+// SetThrottled stops the host as Pause does, and independently of it. A crash does not end it.
+func (h *Host) SetThrottled(isThrottled bool) { h.setStopFlag(&h.isThrottled, isThrottled) }
+
+func (h *Host) isStopped() bool { return h.isPaused || h.isThrottled }
+
+// SetReadDuration makes each Read that returns data take duration, one after the other, as if one slow thread handled all input.
+func (h *Host) SetReadDuration(duration time.Duration) {
+	h.network.mutex.Lock()
+	defer h.network.mutex.Unlock()
+	h.readDuration = duration
+}
+
+// delayRead applies readDuration.
+func (h *Host) delayRead() {
+	if h.readDuration > 0 {
+		endsAt := time.Now().Add(max(time.Until(h.readsEndAt), 0) + h.readDuration)
+		for h.readsEndAt = endsAt; !hasPassed(endsAt); {
+			h.network.waitForChange(&h.resumed, nil, endsAt)
+		}
+	}
+}
 
 // WaitResumed returns once the host is not paused or ctx has ended. A simulated clock calls it at the
 // end of Sleep, so that timers pause too.
@@ -165,10 +191,10 @@ func (h *Host) WaitResumed(ctx context.Context) error {
 	return h.sleepUntil(ctx, time.Now())
 }
 
-func (h *Host) setPaused(isPaused bool) {
+func (h *Host) setStopFlag(flag *bool, isSet bool) {
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
-	h.isPaused = isPaused
+	*flag = isSet
 	h.resumed.wakeAll()
 	for _, l := range h.listeners {
 		l.changed.wakeAll()
@@ -234,7 +260,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	n := l.host.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for !l.isClosed && (l.host.isPaused || len(l.backlog) == 0) {
+	for !l.isClosed && (l.host.isStopped() || len(l.backlog) == 0) {
 		n.waitForChange(&l.changed, nil)
 	}
 	if l.isClosed {

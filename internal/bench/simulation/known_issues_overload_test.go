@@ -8,63 +8,15 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/platform/cpu"
-	"github.com/rollcall/rollcall/internal/server"
 )
 
 var omitsTrigger = flag.Bool("omit-trigger", false, "leave out the trigger of each known issue that supports it, whose test must then pass")
-
-// P8: the other two nodes are idle.
-func TestJoinerLeavesAStarvedNode(t *testing.T) {
-	simulateNodes(t, func(f *nodeFixture) {
-		starved, startedAt := f.nodes[1], time.Now()
-		starved.editOptions = func(options *server.Options) {
-			options.ReadCPUUsage = func() cpu.Usage { return cpu.Usage{Time: time.Since(startedAt), Capacity: 1} }
-		}
-		starved.Crash()
-		f.requireNoError(starved.Start())
-		time.Sleep(limits.GracePeriod)
-		if !*omitsTrigger {
-			f.runUntilCleanup(func(ctx context.Context) {
-				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-					starved.host.Pause()
-					time.Sleep(200 * time.Millisecond)
-					starved.host.Resume()
-				}
-			})
-		}
-		time.Sleep(20 * time.Second)
-		var joiners []*device
-		for index := range 20 {
-			joiners = append(joiners, f.startDevice(deviceOptions{nodeIndex: 1, id: fmt.Sprint("joiner", index)}))
-		}
-		// A joiner's state has only its last error, which can be that of a later dial.
-		shedErrors := map[*device]error{}
-		for startedAt := time.Now(); time.Since(startedAt) < limits.ConvergenceTimeout; time.Sleep(50 * time.Millisecond) {
-			for _, joiner := range joiners {
-				if err := joiner.GetState().Err; err != nil && strings.Contains(err.Error(), "for a new join") {
-					shedErrors[joiner] = err
-				}
-			}
-		}
-		f.joinNode(2, "other")
-		for joiner, err := range shedErrors {
-			if joiner.verifyResumed() != nil {
-				f.Fatalf("%d joiners still wait after 10 s: %v", countUnjoined(joiners), err)
-			}
-		}
-		if count := countUnjoined(joiners); count > 0 {
-			f.Errorf("%d joiners still wait after 10 s, although none of them was shed", count)
-		}
-	})
-}
 
 // P1, P3, P6: the server may send one packet a second for each device.
 func TestDevicesResumeInTimeAfterADiskLossUnderAPacketLimit(t *testing.T) {

@@ -22,10 +22,12 @@ import (
 	"github.com/rollcall/rollcall/test/slow"
 )
 
-func (f *fixture) getNodesCheck(node *Server) *pb.HealthCheck {
+func (f *fixture) getNodesCheck(node *Server) *pb.HealthCheck { return f.getHealthCheck(node, "nodes") }
+
+func (f *fixture) getHealthCheck(node *Server, name string) *pb.HealthCheck {
 	status, err := newNodeAdmin(node).GetStatus(f.Context(), &pb.GetStatusRequest{})
 	f.requireNoError(err)
-	return status.Checks[slices.IndexFunc(status.Checks, func(check *pb.HealthCheck) bool { return check.Name == "nodes" })]
+	return status.Checks[slices.IndexFunc(status.Checks, func(check *pb.HealthCheck) bool { return check.Name == name })]
 }
 
 // Most of the addresses that the node has read at its start are gone.

@@ -64,6 +64,8 @@ type Server struct {
 	editOptions func(*server.Options)
 	// replicationRates has, for each lane, the bytes of one peer that the server applies in a second, if they are limited.
 	replicationRates sync.Map
+	// slowness is nil on a fast machine.
+	slowness atomic.Pointer[Slowness]
 	// process is nil while the server is killed.
 	process atomic.Pointer[process]
 }
@@ -152,6 +154,8 @@ func (s *Server) Start() error {
 		GraphTuning:       f.newGraphTuning(started.clock),
 		AdoptionDelay:     f.adoptionDelay,
 		BeforeReplication: func(lane federation.Lane, size int) { s.delayReplication(ctx, lane, size) },
+		BeforeIteration:   s.newCoreDelay(started, func(slowness *Slowness) time.Duration { return slowness.IterationDuration }),
+		BeforeJoin:        s.newCoreDelay(started, func(slowness *Slowness) time.Duration { return slowness.JoinDuration }),
 		MirrorQuota:       s.mirrorQuota,
 		LeaderDeviceCount: f.leaderDeviceCount,
 		Terminate:         termination.Done(),

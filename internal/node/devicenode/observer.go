@@ -49,6 +49,7 @@ type Observer struct {
 	cancelLeader context.CancelFunc
 	problem      string
 	failedChecks []*pb.HealthCheck
+	capacity     *pb.NodeCapacity
 	isStopping   bool
 }
 
@@ -118,6 +119,13 @@ func (o *Observer) SetFailedChecks(checks []*pb.HealthCheck) {
 	o.failedChecks = checks
 }
 
+// SetCapacity is that of node.Node.
+func (o *Observer) SetCapacity(capacity *pb.NodeCapacity) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.capacity = capacity
+}
+
 // HandOver returns when the voters have been told that this node stops on purpose.
 func (o *Observer) HandOver(ctx context.Context) {
 	o.mutex.Lock()
@@ -182,7 +190,7 @@ func (o *Observer) observeVoter(ctx context.Context, address string) {
 func (o *Observer) createReport() *pb.DeviceNodeReport {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return &pb.DeviceNodeReport{Address: o.options.Address, Version: o.options.Version, DeviceUrl: o.options.DeviceURL, Problem: o.problem, FailedChecks: o.failedChecks, IsStopping: o.isStopping}
+	return &pb.DeviceNodeReport{Address: o.options.Address, Version: o.options.Version, DeviceUrl: o.options.DeviceURL, Problem: o.problem, FailedChecks: o.failedChecks, Capacity: o.capacity, IsStopping: o.isStopping}
 }
 
 func (o *Observer) recordReport(voter *observedVoter, report *pb.VoterReport, dialError error) {

@@ -194,7 +194,7 @@ func (r *Registry) changeEntries(change func()) {
 	for address, listed := range r.entries {
 		status := &pb.NodeStatus{Address: address, ServesOnlyDevices: true, IsReachable: listed.connection != nil, Version: listed.report.Version}
 		if status.IsReachable {
-			status.Problem, status.FailedChecks = listed.report.Problem, listed.report.FailedChecks
+			status.Problem, status.FailedChecks, status.Capacity = listed.report.Problem, listed.report.FailedChecks, listed.report.Capacity
 		}
 		if published.nodes = append(published.nodes, status); status.IsReachable && !listed.report.IsStopping && listed.report.DeviceUrl != "" {
 			published.urls = append(published.urls, listed.report.DeviceUrl)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -24,8 +25,9 @@ type Usage struct {
 	Capacity float64
 }
 
-// Meter is not safe for concurrent use. Its zero value is ready.
+// Meter is safe for concurrent use. Its zero value is ready.
 type Meter struct {
+	mutex    sync.Mutex // guards the fields below
 	capacity float64
 	readAt   time.Time
 }
@@ -36,6 +38,8 @@ func (m *Meter) ReadUsage() Usage {
 	if !isKnown {
 		return Usage{}
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if time.Since(m.readAt) >= capacityLifetime {
 		m.capacity, m.readAt = min(float64(runtime.GOMAXPROCS(0)), readQuota(os.DirFS("/"))), time.Now()
 	}

@@ -16,6 +16,7 @@
 | [packet-budget](packet-budget.md) | One packet budget under feedback |
 | [catch-up](catch-up.md) | Recoveries at peak load |
 | [cpu-reserve](cpu-reserve.md) | A reserve of CPU time for running calls |
+| [slow-node](slow-node.md) | A node measures its availability, and leaves its work to a much faster one |
 | [restart-admission](restart-admission.md) | Joins, handshakes and keys after a restart |
 | [partial-renewals](partial-renewals.md) | Recovery for each membership |
 | [several-nodes](several-nodes.md) | A server of several nodes |

@@ -2753,7 +2753,9 @@ type NodeStatus struct {
 	// The node neither votes nor stores.
 	ServesOnlyDevices bool `protobuf:"varint,8,opt,name=serves_only_devices,json=servesOnlyDevices,proto3" json:"serves_only_devices,omitempty"`
 	// The failed checks of the node's own files and identity providers. GetStatusResponse.checks includes them.
-	FailedChecks  []*HealthCheck `protobuf:"bytes,170,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"`
+	FailedChecks []*HealthCheck `protobuf:"bytes,170,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"`
+	// Unset for an unreachable node, and if the node or its leader runs release 0.4.
+	Capacity      *NodeCapacity `protobuf:"bytes,270,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2851,6 +2853,69 @@ func (x *NodeStatus) GetFailedChecks() []*HealthCheck {
 	return nil
 }
 
+func (x *NodeStatus) GetCapacity() *NodeCapacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
+// NodeCapacity is what a node could take over from another.
+type NodeCapacity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of the last seconds in which the node's machine ran its work without delay. It does not fall with the node's
+	// load. It is at most the node's CPU quota as a percentage of one core, and rises slowly after the node has been too slow.
+	AvailabilityPercent uint32 `protobuf:"varint,1,opt,name=availability_percent,json=availabilityPercent,proto3" json:"availability_percent,omitempty"`
+	// The share of the node's scarcest resource that is in use.
+	LoadPercent   uint32 `protobuf:"varint,2,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeCapacity) Reset() {
+	*x = NodeCapacity{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeCapacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeCapacity) ProtoMessage() {}
+
+func (x *NodeCapacity) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeCapacity.ProtoReflect.Descriptor instead.
+func (*NodeCapacity) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *NodeCapacity) GetAvailabilityPercent() uint32 {
+	if x != nil {
+		return x.AvailabilityPercent
+	}
+	return 0
+}
+
+func (x *NodeCapacity) GetLoadPercent() uint32 {
+	if x != nil {
+		return x.LoadPercent
+	}
+	return 0
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2859,7 +2924,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2936,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2949,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{44}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{45}
 }
 
 type ListNodesResponse struct {
@@ -2899,7 +2964,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[45]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +2976,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[45]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +2989,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{45}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListNodesResponse) GetIsLeader() bool {
@@ -2950,7 +3015,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[46]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3027,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[46]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3040,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{46}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveNodeRequest) GetAddress() string {
@@ -2993,7 +3058,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[47]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3070,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[47]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3083,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{47}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{48}
 }
 
 type RemoveLocalMemberRequest struct {
@@ -3033,7 +3098,7 @@ type RemoveLocalMemberRequest struct {
 
 func (x *RemoveLocalMemberRequest) Reset() {
 	*x = RemoveLocalMemberRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[48]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3110,7 @@ func (x *RemoveLocalMemberRequest) String() string {
 func (*RemoveLocalMemberRequest) ProtoMessage() {}
 
 func (x *RemoveLocalMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[48]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3123,7 @@ func (x *RemoveLocalMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveLocalMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveLocalMemberRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{48}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RemoveLocalMemberRequest) GetRoomId() string {
@@ -3091,7 +3156,7 @@ type RemoveLocalMemberResponse struct {
 
 func (x *RemoveLocalMemberResponse) Reset() {
 	*x = RemoveLocalMemberResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[49]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3168,7 @@ func (x *RemoveLocalMemberResponse) String() string {
 func (*RemoveLocalMemberResponse) ProtoMessage() {}
 
 func (x *RemoveLocalMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[49]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3181,7 @@ func (x *RemoveLocalMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveLocalMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveLocalMemberResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{49}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RemoveLocalMemberResponse) GetReceipt() *Receipt {
@@ -3135,7 +3200,7 @@ type EndLocalCallRequest struct {
 
 func (x *EndLocalCallRequest) Reset() {
 	*x = EndLocalCallRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[50]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3212,7 @@ func (x *EndLocalCallRequest) String() string {
 func (*EndLocalCallRequest) ProtoMessage() {}
 
 func (x *EndLocalCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[50]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3225,7 @@ func (x *EndLocalCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLocalCallRequest.ProtoReflect.Descriptor instead.
 func (*EndLocalCallRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{50}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EndLocalCallRequest) GetRoomId() string {
@@ -3179,7 +3244,7 @@ type EndLocalCallResponse struct {
 
 func (x *EndLocalCallResponse) Reset() {
 	*x = EndLocalCallResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[51]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3256,7 @@ func (x *EndLocalCallResponse) String() string {
 func (*EndLocalCallResponse) ProtoMessage() {}
 
 func (x *EndLocalCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[51]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3269,7 @@ func (x *EndLocalCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLocalCallResponse.ProtoReflect.Descriptor instead.
 func (*EndLocalCallResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{51}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EndLocalCallResponse) GetReceipt() *Receipt {
@@ -3227,7 +3292,7 @@ type DiagnoseCallRequest struct {
 
 func (x *DiagnoseCallRequest) Reset() {
 	*x = DiagnoseCallRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[52]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3304,7 @@ func (x *DiagnoseCallRequest) String() string {
 func (*DiagnoseCallRequest) ProtoMessage() {}
 
 func (x *DiagnoseCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[52]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3317,7 @@ func (x *DiagnoseCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnoseCallRequest.ProtoReflect.Descriptor instead.
 func (*DiagnoseCallRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{52}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DiagnoseCallRequest) GetRoomId() string {
@@ -3291,7 +3356,7 @@ type DiagnoseCallResponse struct {
 
 func (x *DiagnoseCallResponse) Reset() {
 	*x = DiagnoseCallResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[53]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3368,7 @@ func (x *DiagnoseCallResponse) String() string {
 func (*DiagnoseCallResponse) ProtoMessage() {}
 
 func (x *DiagnoseCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[53]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3381,7 @@ func (x *DiagnoseCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnoseCallResponse.ProtoReflect.Descriptor instead.
 func (*DiagnoseCallResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{53}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DiagnoseCallResponse) GetMembers() []*MemberInspection {
@@ -3364,7 +3429,7 @@ type MemberInspection struct {
 
 func (x *MemberInspection) Reset() {
 	*x = MemberInspection{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[54]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3441,7 @@ func (x *MemberInspection) String() string {
 func (*MemberInspection) ProtoMessage() {}
 
 func (x *MemberInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[54]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3454,7 @@ func (x *MemberInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberInspection.ProtoReflect.Descriptor instead.
 func (*MemberInspection) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{54}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MemberInspection) GetMembershipId() []byte {
@@ -3463,7 +3528,7 @@ type DeviceInspection struct {
 
 func (x *DeviceInspection) Reset() {
 	*x = DeviceInspection{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[55]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3475,7 +3540,7 @@ func (x *DeviceInspection) String() string {
 func (*DeviceInspection) ProtoMessage() {}
 
 func (x *DeviceInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[55]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3488,7 +3553,7 @@ func (x *DeviceInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceInspection.ProtoReflect.Descriptor instead.
 func (*DeviceInspection) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{55}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DeviceInspection) GetMembershipPrefix() uint64 {
@@ -3563,7 +3628,7 @@ type KeyRequestInspection struct {
 
 func (x *KeyRequestInspection) Reset() {
 	*x = KeyRequestInspection{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[56]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3640,7 @@ func (x *KeyRequestInspection) String() string {
 func (*KeyRequestInspection) ProtoMessage() {}
 
 func (x *KeyRequestInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[56]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3653,7 @@ func (x *KeyRequestInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequestInspection.ProtoReflect.Descriptor instead.
 func (*KeyRequestInspection) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{56}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *KeyRequestInspection) GetSenderPrefix() uint64 {
@@ -3643,7 +3708,7 @@ type NodeInspection struct {
 
 func (x *NodeInspection) Reset() {
 	*x = NodeInspection{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[57]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3720,7 @@ func (x *NodeInspection) String() string {
 func (*NodeInspection) ProtoMessage() {}
 
 func (x *NodeInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[57]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3733,7 @@ func (x *NodeInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInspection.ProtoReflect.Descriptor instead.
 func (*NodeInspection) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{57}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *NodeInspection) GetDevices() []*DeviceInspection {
@@ -3694,7 +3759,7 @@ type ServerInspection struct {
 
 func (x *ServerInspection) Reset() {
 	*x = ServerInspection{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[58]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3771,7 @@ func (x *ServerInspection) String() string {
 func (*ServerInspection) ProtoMessage() {}
 
 func (x *ServerInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[58]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3784,7 @@ func (x *ServerInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerInspection.ProtoReflect.Descriptor instead.
 func (*ServerInspection) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{58}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ServerInspection) GetServerName() string {
@@ -3774,7 +3839,7 @@ type CallFinding struct {
 
 func (x *CallFinding) Reset() {
 	*x = CallFinding{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[59]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3851,7 @@ func (x *CallFinding) String() string {
 func (*CallFinding) ProtoMessage() {}
 
 func (x *CallFinding) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[59]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3864,7 @@ func (x *CallFinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallFinding.ProtoReflect.Descriptor instead.
 func (*CallFinding) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{59}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CallFinding) GetCause() FindingCause {
@@ -4014,7 +4079,7 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x18ResolveQuarantineRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.rollcall.v1.QuarantineActionR\x06action\">\n" +
 	"\x19ResolveQuarantineResponse\x12!\n" +
-	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\"\xcd\x02\n" +
+	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\"\x85\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
@@ -4025,7 +4090,11 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12\x18\n" +
 	"\aproblem\x18\a \x01(\tR\aproblem\x12.\n" +
 	"\x13serves_only_devices\x18\b \x01(\bR\x11servesOnlyDevices\x12>\n" +
-	"\rfailed_checks\x18\xaa\x01 \x03(\v2\x18.rollcall.v1.HealthCheckR\ffailedChecks\"\x12\n" +
+	"\rfailed_checks\x18\xaa\x01 \x03(\v2\x18.rollcall.v1.HealthCheckR\ffailedChecks\x126\n" +
+	"\bcapacity\x18\x8e\x02 \x01(\v2\x19.rollcall.v1.NodeCapacityR\bcapacity\"d\n" +
+	"\fNodeCapacity\x121\n" +
+	"\x14availability_percent\x18\x01 \x01(\rR\x13availabilityPercent\x12!\n" +
+	"\fload_percent\x18\x02 \x01(\rR\vloadPercent\"\x12\n" +
 	"\x10ListNodesRequest\"_\n" +
 	"\x11ListNodesResponse\x12\x1b\n" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12-\n" +
@@ -4168,7 +4237,7 @@ func file_rollcall_v1_admin_service_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(HealthLevel)(0),                    // 0: rollcall.v1.HealthLevel
 	(PeerPath)(0),                       // 1: rollcall.v1.PeerPath
@@ -4218,33 +4287,34 @@ var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(*ResolveQuarantineRequest)(nil),    // 45: rollcall.v1.ResolveQuarantineRequest
 	(*ResolveQuarantineResponse)(nil),   // 46: rollcall.v1.ResolveQuarantineResponse
 	(*NodeStatus)(nil),                  // 47: rollcall.v1.NodeStatus
-	(*ListNodesRequest)(nil),            // 48: rollcall.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),           // 49: rollcall.v1.ListNodesResponse
-	(*RemoveNodeRequest)(nil),           // 50: rollcall.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),          // 51: rollcall.v1.RemoveNodeResponse
-	(*RemoveLocalMemberRequest)(nil),    // 52: rollcall.v1.RemoveLocalMemberRequest
-	(*RemoveLocalMemberResponse)(nil),   // 53: rollcall.v1.RemoveLocalMemberResponse
-	(*EndLocalCallRequest)(nil),         // 54: rollcall.v1.EndLocalCallRequest
-	(*EndLocalCallResponse)(nil),        // 55: rollcall.v1.EndLocalCallResponse
-	(*DiagnoseCallRequest)(nil),         // 56: rollcall.v1.DiagnoseCallRequest
-	(*DiagnoseCallResponse)(nil),        // 57: rollcall.v1.DiagnoseCallResponse
-	(*MemberInspection)(nil),            // 58: rollcall.v1.MemberInspection
-	(*DeviceInspection)(nil),            // 59: rollcall.v1.DeviceInspection
-	(*KeyRequestInspection)(nil),        // 60: rollcall.v1.KeyRequestInspection
-	(*NodeInspection)(nil),              // 61: rollcall.v1.NodeInspection
-	(*ServerInspection)(nil),            // 62: rollcall.v1.ServerInspection
-	(*CallFinding)(nil),                 // 63: rollcall.v1.CallFinding
-	(*RosterDigest)(nil),                // 64: rollcall.v1.RosterDigest
-	(LeaveReason)(0),                    // 65: rollcall.v1.LeaveReason
-	(*Receipt)(nil),                     // 66: rollcall.v1.Receipt
-	(*SignedEvent)(nil),                 // 67: rollcall.v1.SignedEvent
-	(*DecisionRecord)(nil),              // 68: rollcall.v1.DecisionRecord
-	(*Notice)(nil),                      // 69: rollcall.v1.Notice
-	(StageRole)(0),                      // 70: rollcall.v1.StageRole
-	(*ListEventsRequest)(nil),           // 71: rollcall.v1.ListEventsRequest
-	(*GetRosterRequest)(nil),            // 72: rollcall.v1.GetRosterRequest
-	(*ListEventsResponse)(nil),          // 73: rollcall.v1.ListEventsResponse
-	(*GetRosterResponse)(nil),           // 74: rollcall.v1.GetRosterResponse
+	(*NodeCapacity)(nil),                // 48: rollcall.v1.NodeCapacity
+	(*ListNodesRequest)(nil),            // 49: rollcall.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),           // 50: rollcall.v1.ListNodesResponse
+	(*RemoveNodeRequest)(nil),           // 51: rollcall.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),          // 52: rollcall.v1.RemoveNodeResponse
+	(*RemoveLocalMemberRequest)(nil),    // 53: rollcall.v1.RemoveLocalMemberRequest
+	(*RemoveLocalMemberResponse)(nil),   // 54: rollcall.v1.RemoveLocalMemberResponse
+	(*EndLocalCallRequest)(nil),         // 55: rollcall.v1.EndLocalCallRequest
+	(*EndLocalCallResponse)(nil),        // 56: rollcall.v1.EndLocalCallResponse
+	(*DiagnoseCallRequest)(nil),         // 57: rollcall.v1.DiagnoseCallRequest
+	(*DiagnoseCallResponse)(nil),        // 58: rollcall.v1.DiagnoseCallResponse
+	(*MemberInspection)(nil),            // 59: rollcall.v1.MemberInspection
+	(*DeviceInspection)(nil),            // 60: rollcall.v1.DeviceInspection
+	(*KeyRequestInspection)(nil),        // 61: rollcall.v1.KeyRequestInspection
+	(*NodeInspection)(nil),              // 62: rollcall.v1.NodeInspection
+	(*ServerInspection)(nil),            // 63: rollcall.v1.ServerInspection
+	(*CallFinding)(nil),                 // 64: rollcall.v1.CallFinding
+	(*RosterDigest)(nil),                // 65: rollcall.v1.RosterDigest
+	(LeaveReason)(0),                    // 66: rollcall.v1.LeaveReason
+	(*Receipt)(nil),                     // 67: rollcall.v1.Receipt
+	(*SignedEvent)(nil),                 // 68: rollcall.v1.SignedEvent
+	(*DecisionRecord)(nil),              // 69: rollcall.v1.DecisionRecord
+	(*Notice)(nil),                      // 70: rollcall.v1.Notice
+	(StageRole)(0),                      // 71: rollcall.v1.StageRole
+	(*ListEventsRequest)(nil),           // 72: rollcall.v1.ListEventsRequest
+	(*GetRosterRequest)(nil),            // 73: rollcall.v1.GetRosterRequest
+	(*ListEventsResponse)(nil),          // 74: rollcall.v1.ListEventsResponse
+	(*GetRosterResponse)(nil),           // 75: rollcall.v1.GetRosterResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	7,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
@@ -4254,87 +4324,88 @@ var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	0,  // 4: rollcall.v1.HealthCheck.level:type_name -> rollcall.v1.HealthLevel
 	1,  // 5: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
 	11, // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
-	64, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
+	65, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
 	14, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
 	14, // 9: rollcall.v1.WatchRostersResponse.absent_members:type_name -> rollcall.v1.RosterChange
-	65, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	66, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
 	17, // 11: rollcall.v1.GetMembershipStatesResponse.states:type_name -> rollcall.v1.MembershipState
-	65, // 12: rollcall.v1.MembershipState.leave_reason:type_name -> rollcall.v1.LeaveReason
-	66, // 13: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	66, // 12: rollcall.v1.MembershipState.leave_reason:type_name -> rollcall.v1.LeaveReason
+	67, // 13: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
 	22, // 14: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
 	25, // 15: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
-	67, // 16: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
-	68, // 17: rollcall.v1.ListUserEventsResponse.knock_decisions:type_name -> rollcall.v1.DecisionRecord
-	69, // 18: rollcall.v1.ListUserEventsResponse.notices:type_name -> rollcall.v1.Notice
-	66, // 19: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	68, // 16: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
+	69, // 17: rollcall.v1.ListUserEventsResponse.knock_decisions:type_name -> rollcall.v1.DecisionRecord
+	70, // 18: rollcall.v1.ListUserEventsResponse.notices:type_name -> rollcall.v1.Notice
+	67, // 19: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
 	38, // 20: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
 	2,  // 21: rollcall.v1.ResolveQuarantineRequest.action:type_name -> rollcall.v1.QuarantineAction
 	6,  // 22: rollcall.v1.NodeStatus.failed_checks:type_name -> rollcall.v1.HealthCheck
-	47, // 23: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	66, // 24: rollcall.v1.RemoveLocalMemberResponse.receipt:type_name -> rollcall.v1.Receipt
-	66, // 25: rollcall.v1.EndLocalCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	58, // 26: rollcall.v1.DiagnoseCallResponse.members:type_name -> rollcall.v1.MemberInspection
-	62, // 27: rollcall.v1.DiagnoseCallResponse.servers:type_name -> rollcall.v1.ServerInspection
-	63, // 28: rollcall.v1.DiagnoseCallResponse.findings:type_name -> rollcall.v1.CallFinding
-	70, // 29: rollcall.v1.MemberInspection.stage_role:type_name -> rollcall.v1.StageRole
-	59, // 30: rollcall.v1.MemberInspection.device:type_name -> rollcall.v1.DeviceInspection
-	60, // 31: rollcall.v1.DeviceInspection.key_requests:type_name -> rollcall.v1.KeyRequestInspection
-	59, // 32: rollcall.v1.NodeInspection.devices:type_name -> rollcall.v1.DeviceInspection
-	7,  // 33: rollcall.v1.ServerInspection.link:type_name -> rollcall.v1.PeerStatus
-	3,  // 34: rollcall.v1.CallFinding.cause:type_name -> rollcall.v1.FindingCause
-	4,  // 35: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	9,  // 36: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	12, // 37: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	15, // 38: rollcall.v1.AdminService.GetMembershipStates:input_type -> rollcall.v1.GetMembershipStatesRequest
-	71, // 39: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	72, // 40: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
-	56, // 41: rollcall.v1.AdminService.DiagnoseCall:input_type -> rollcall.v1.DiagnoseCallRequest
-	52, // 42: rollcall.v1.AdminService.RemoveLocalMember:input_type -> rollcall.v1.RemoveLocalMemberRequest
-	54, // 43: rollcall.v1.AdminService.EndLocalCall:input_type -> rollcall.v1.EndLocalCallRequest
-	18, // 44: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	20, // 45: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
-	23, // 46: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
-	26, // 47: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
-	28, // 48: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
-	30, // 49: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
-	32, // 50: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	34, // 51: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	36, // 52: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	39, // 53: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	41, // 54: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
-	43, // 55: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
-	45, // 56: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
-	48, // 57: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	50, // 58: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	5,  // 59: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	10, // 60: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	13, // 61: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	16, // 62: rollcall.v1.AdminService.GetMembershipStates:output_type -> rollcall.v1.GetMembershipStatesResponse
-	73, // 63: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	74, // 64: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
-	57, // 65: rollcall.v1.AdminService.DiagnoseCall:output_type -> rollcall.v1.DiagnoseCallResponse
-	53, // 66: rollcall.v1.AdminService.RemoveLocalMember:output_type -> rollcall.v1.RemoveLocalMemberResponse
-	55, // 67: rollcall.v1.AdminService.EndLocalCall:output_type -> rollcall.v1.EndLocalCallResponse
-	19, // 68: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	21, // 69: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	24, // 70: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
-	27, // 71: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
-	29, // 72: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
-	31, // 73: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
-	33, // 74: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	35, // 75: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	37, // 76: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	40, // 77: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	42, // 78: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
-	44, // 79: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
-	46, // 80: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
-	49, // 81: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	51, // 82: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	59, // [59:83] is the sub-list for method output_type
-	35, // [35:59] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	48, // 23: rollcall.v1.NodeStatus.capacity:type_name -> rollcall.v1.NodeCapacity
+	47, // 24: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	67, // 25: rollcall.v1.RemoveLocalMemberResponse.receipt:type_name -> rollcall.v1.Receipt
+	67, // 26: rollcall.v1.EndLocalCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	59, // 27: rollcall.v1.DiagnoseCallResponse.members:type_name -> rollcall.v1.MemberInspection
+	63, // 28: rollcall.v1.DiagnoseCallResponse.servers:type_name -> rollcall.v1.ServerInspection
+	64, // 29: rollcall.v1.DiagnoseCallResponse.findings:type_name -> rollcall.v1.CallFinding
+	71, // 30: rollcall.v1.MemberInspection.stage_role:type_name -> rollcall.v1.StageRole
+	60, // 31: rollcall.v1.MemberInspection.device:type_name -> rollcall.v1.DeviceInspection
+	61, // 32: rollcall.v1.DeviceInspection.key_requests:type_name -> rollcall.v1.KeyRequestInspection
+	60, // 33: rollcall.v1.NodeInspection.devices:type_name -> rollcall.v1.DeviceInspection
+	7,  // 34: rollcall.v1.ServerInspection.link:type_name -> rollcall.v1.PeerStatus
+	3,  // 35: rollcall.v1.CallFinding.cause:type_name -> rollcall.v1.FindingCause
+	4,  // 36: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	9,  // 37: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	12, // 38: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	15, // 39: rollcall.v1.AdminService.GetMembershipStates:input_type -> rollcall.v1.GetMembershipStatesRequest
+	72, // 40: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	73, // 41: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
+	57, // 42: rollcall.v1.AdminService.DiagnoseCall:input_type -> rollcall.v1.DiagnoseCallRequest
+	53, // 43: rollcall.v1.AdminService.RemoveLocalMember:input_type -> rollcall.v1.RemoveLocalMemberRequest
+	55, // 44: rollcall.v1.AdminService.EndLocalCall:input_type -> rollcall.v1.EndLocalCallRequest
+	18, // 45: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	20, // 46: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	23, // 47: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
+	26, // 48: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
+	28, // 49: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
+	30, // 50: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
+	32, // 51: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	34, // 52: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	36, // 53: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	39, // 54: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	41, // 55: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
+	43, // 56: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
+	45, // 57: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
+	49, // 58: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	51, // 59: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	5,  // 60: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	10, // 61: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	13, // 62: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	16, // 63: rollcall.v1.AdminService.GetMembershipStates:output_type -> rollcall.v1.GetMembershipStatesResponse
+	74, // 64: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	75, // 65: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
+	58, // 66: rollcall.v1.AdminService.DiagnoseCall:output_type -> rollcall.v1.DiagnoseCallResponse
+	54, // 67: rollcall.v1.AdminService.RemoveLocalMember:output_type -> rollcall.v1.RemoveLocalMemberResponse
+	56, // 68: rollcall.v1.AdminService.EndLocalCall:output_type -> rollcall.v1.EndLocalCallResponse
+	19, // 69: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	21, // 70: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	24, // 71: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
+	27, // 72: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
+	29, // 73: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
+	31, // 74: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
+	33, // 75: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	35, // 76: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	37, // 77: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	40, // 78: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	42, // 79: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
+	44, // 80: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
+	46, // 81: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
+	50, // 82: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	52, // 83: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	60, // [60:84] is the sub-list for method output_type
+	36, // [36:60] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
@@ -4348,15 +4419,15 @@ func file_rollcall_v1_admin_service_proto_init() {
 	file_rollcall_v1_notice_proto_init()
 	file_rollcall_v1_room_service_proto_init()
 	file_rollcall_v1_admin_service_proto_msgTypes[3].OneofWrappers = []any{}
-	file_rollcall_v1_admin_service_proto_msgTypes[55].OneofWrappers = []any{}
-	file_rollcall_v1_admin_service_proto_msgTypes[58].OneofWrappers = []any{}
+	file_rollcall_v1_admin_service_proto_msgTypes[56].OneofWrappers = []any{}
+	file_rollcall_v1_admin_service_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_admin_service_proto_rawDesc), len(file_rollcall_v1_admin_service_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

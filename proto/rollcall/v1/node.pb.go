@@ -333,7 +333,9 @@ type NodeReport struct {
 	// With `is_leader`: LinkHello.incarnation of the node's links, or zero.
 	LinkIncarnation uint64 `protobuf:"fixed64,81,opt,name=link_incarnation,json=linkIncarnation,proto3" json:"link_incarnation,omitempty"`
 	// As in NodeStatus.
-	FailedChecks  []*HealthCheck `protobuf:"bytes,170,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"`
+	FailedChecks []*HealthCheck `protobuf:"bytes,170,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"`
+	// As in NodeStatus.
+	Capacity      *NodeCapacity `protobuf:"bytes,270,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +541,13 @@ func (x *NodeReport) GetLinkIncarnation() uint64 {
 func (x *NodeReport) GetFailedChecks() []*HealthCheck {
 	if x != nil {
 		return x.FailedChecks
+	}
+	return nil
+}
+
+func (x *NodeReport) GetCapacity() *NodeCapacity {
+	if x != nil {
+		return x.Capacity
 	}
 	return nil
 }
@@ -1085,7 +1094,9 @@ type DeviceNodeReport struct {
 	// The node is shutting down, and leaves the list when its stream closes.
 	IsStopping bool `protobuf:"varint,5,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// As in NodeStatus.
-	FailedChecks  []*HealthCheck `protobuf:"bytes,170,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"`
+	FailedChecks []*HealthCheck `protobuf:"bytes,170,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"`
+	// As in NodeStatus.
+	Capacity      *NodeCapacity `protobuf:"bytes,270,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1169,13 @@ func (x *DeviceNodeReport) GetIsStopping() bool {
 func (x *DeviceNodeReport) GetFailedChecks() []*HealthCheck {
 	if x != nil {
 		return x.FailedChecks
+	}
+	return nil
+}
+
+func (x *DeviceNodeReport) GetCapacity() *NodeCapacity {
+	if x != nil {
+		return x.Capacity
 	}
 	return nil
 }
@@ -1296,7 +1314,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04bodyJ\x04\b\x18\x10\x19R\x14format6_raft_message\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfb\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb3\b\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -1329,7 +1347,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x12remaining_guard_ms\x18= \x01(\rR\x10remainingGuardMs\x12'\n" +
 	"\x0fsuspects_leader\x18P \x01(\bR\x0esuspectsLeader\x12)\n" +
 	"\x10link_incarnation\x18Q \x01(\x06R\x0flinkIncarnation\x12>\n" +
-	"\rfailed_checks\x18\xaa\x01 \x03(\v2\x18.rollcall.v1.HealthCheckR\ffailedChecksJ\x04\b2\x103\"\xfe\x03\n" +
+	"\rfailed_checks\x18\xaa\x01 \x03(\v2\x18.rollcall.v1.HealthCheckR\ffailedChecks\x126\n" +
+	"\bcapacity\x18\x8e\x02 \x01(\v2\x19.rollcall.v1.NodeCapacityR\bcapacityJ\x04\b2\x103\"\xfe\x03\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
@@ -1381,7 +1400,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\fvoter_report\x18\x01 \x01(\v2\x18.rollcall.v1.VoterReportR\vvoterReport\x12K\n" +
 	"\x12device_node_report\x18\x02 \x01(\v2\x1d.rollcall.v1.DeviceNodeReportR\x10deviceNodeReport\x12+\n" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12\x1c\n" +
-	"\tdirectory\x18\x04 \x01(\fR\tdirectory\"\xe0\x01\n" +
+	"\tdirectory\x18\x04 \x01(\fR\tdirectory\"\x98\x02\n" +
 	"\x10DeviceNodeReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -1390,7 +1409,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x1f\n" +
 	"\vis_stopping\x18\x05 \x01(\bR\n" +
 	"isStopping\x12>\n" +
-	"\rfailed_checks\x18\xaa\x01 \x03(\v2\x18.rollcall.v1.HealthCheckR\ffailedChecks\"\xd6\x02\n" +
+	"\rfailed_checks\x18\xaa\x01 \x03(\v2\x18.rollcall.v1.HealthCheckR\ffailedChecks\x126\n" +
+	"\bcapacity\x18\x8e\x02 \x01(\v2\x19.rollcall.v1.NodeCapacityR\bcapacity\"\xd6\x02\n" +
 	"\vVoterReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12%\n" +
@@ -1433,13 +1453,14 @@ var file_rollcall_v1_node_proto_goTypes = []any{
 	nil,                       // 11: rollcall.v1.NodeState.DeviceUrlsEntry
 	(*NodeStatus)(nil),        // 12: rollcall.v1.NodeStatus
 	(*HealthCheck)(nil),       // 13: rollcall.v1.HealthCheck
-	(*MirrorRun)(nil),         // 14: rollcall.v1.MirrorRun
-	(*Stamp)(nil),             // 15: rollcall.v1.Stamp
-	(*EdgeBatch)(nil),         // 16: rollcall.v1.EdgeBatch
-	(*CoreBatch)(nil),         // 17: rollcall.v1.CoreBatch
-	(*KeyEnvelope)(nil),       // 18: rollcall.v1.KeyEnvelope
-	(*RosterDigests)(nil),     // 19: rollcall.v1.RosterDigests
-	(*AccountOwner)(nil),      // 20: rollcall.v1.AccountOwner
+	(*NodeCapacity)(nil),      // 14: rollcall.v1.NodeCapacity
+	(*MirrorRun)(nil),         // 15: rollcall.v1.MirrorRun
+	(*Stamp)(nil),             // 16: rollcall.v1.Stamp
+	(*EdgeBatch)(nil),         // 17: rollcall.v1.EdgeBatch
+	(*CoreBatch)(nil),         // 18: rollcall.v1.CoreBatch
+	(*KeyEnvelope)(nil),       // 19: rollcall.v1.KeyEnvelope
+	(*RosterDigests)(nil),     // 20: rollcall.v1.RosterDigests
+	(*AccountOwner)(nil),      // 21: rollcall.v1.AccountOwner
 }
 var file_rollcall_v1_node_proto_depIdxs = []int32{
 	2,  // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
@@ -1450,26 +1471,28 @@ var file_rollcall_v1_node_proto_depIdxs = []int32{
 	1,  // 5: rollcall.v1.NodeReport.term_starts:type_name -> rollcall.v1.LogPosition
 	1,  // 6: rollcall.v1.NodeReport.purged_entry:type_name -> rollcall.v1.LogPosition
 	13, // 7: rollcall.v1.NodeReport.failed_checks:type_name -> rollcall.v1.HealthCheck
-	1,  // 8: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
-	11, // 9: rollcall.v1.NodeState.device_urls:type_name -> rollcall.v1.NodeState.DeviceUrlsEntry
-	1,  // 10: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
-	5,  // 11: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
-	14, // 12: rollcall.v1.OrphanedRun.run:type_name -> rollcall.v1.MirrorRun
-	15, // 13: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
-	16, // 14: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
-	17, // 15: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
-	18, // 16: rollcall.v1.EdgeLinkMessage.key_envelope:type_name -> rollcall.v1.KeyEnvelope
-	19, // 17: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
-	10, // 18: rollcall.v1.DeviceNodeMessage.voter_report:type_name -> rollcall.v1.VoterReport
-	9,  // 19: rollcall.v1.DeviceNodeMessage.device_node_report:type_name -> rollcall.v1.DeviceNodeReport
-	13, // 20: rollcall.v1.DeviceNodeReport.failed_checks:type_name -> rollcall.v1.HealthCheck
-	12, // 21: rollcall.v1.VoterReport.nodes:type_name -> rollcall.v1.NodeStatus
-	20, // 22: rollcall.v1.VoterReport.account_owners:type_name -> rollcall.v1.AccountOwner
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 8: rollcall.v1.NodeReport.capacity:type_name -> rollcall.v1.NodeCapacity
+	1,  // 9: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
+	11, // 10: rollcall.v1.NodeState.device_urls:type_name -> rollcall.v1.NodeState.DeviceUrlsEntry
+	1,  // 11: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
+	5,  // 12: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
+	15, // 13: rollcall.v1.OrphanedRun.run:type_name -> rollcall.v1.MirrorRun
+	16, // 14: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
+	17, // 15: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
+	18, // 16: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
+	19, // 17: rollcall.v1.EdgeLinkMessage.key_envelope:type_name -> rollcall.v1.KeyEnvelope
+	20, // 18: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
+	10, // 19: rollcall.v1.DeviceNodeMessage.voter_report:type_name -> rollcall.v1.VoterReport
+	9,  // 20: rollcall.v1.DeviceNodeMessage.device_node_report:type_name -> rollcall.v1.DeviceNodeReport
+	13, // 21: rollcall.v1.DeviceNodeReport.failed_checks:type_name -> rollcall.v1.HealthCheck
+	14, // 22: rollcall.v1.DeviceNodeReport.capacity:type_name -> rollcall.v1.NodeCapacity
+	12, // 23: rollcall.v1.VoterReport.nodes:type_name -> rollcall.v1.NodeStatus
+	21, // 24: rollcall.v1.VoterReport.account_owners:type_name -> rollcall.v1.AccountOwner
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
