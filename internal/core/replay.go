@@ -1,99 +1,68 @@
 package core
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/rollcall/rollcall/internal/commit"
-	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/platform/elapsed"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 )
 
-// replayGroupSize is the bytes of records that share a task. While devices reconnect, each task costs a pass of the scheduler.
-const replayGroupSize = 64 << 10
-
-type replayedRecord struct {
-	*pb.LogRecord
-	events []*event.Event
-}
-
-// Replay applies records of this server's log, in order. It is idempotent, and must precede MarkRecovered.
+// Replay applies records of this server's log, in order. It is idempotent, and must precede MarkRecovered. Calls must be serial.
+// While the event loop applies one group of records, other goroutines insert the rows of the previous group, read those of the
+// next, and decode the later ones; see journal/decisions/speed/replay.md.
 func (e *Engine) Replay(payloads ...[]byte) error {
-	records, err := e.decodeRecords(payloads)
-	if err = cmp.Or(err, e.adoptRooms(listDeferredRooms(e))); err != nil {
+	decoder, err := startDecoder(payloads, e.loop.ElapsedClock, e.options.Clock.Now())
+	if err != nil {
 		return err
 	}
-	var group []replayedRecord
-	groupSize := 0
-	for index, record := range records {
-		group, groupSize = append(group, record), groupSize+len(payloads[index])
-		if groupSize >= replayGroupSize || index == len(payloads)-1 {
-			if err := e.replayGroup(group); err != nil {
+	defer decoder.stop()
+	if err := e.adoptRooms(listDeferredRooms(e)); err != nil || len(payloads) == 0 {
+		return err
+	}
+	if err := e.runReplayTask(func() error { e.accounts.ReplayWriteValues(decoder.listWriteValues()); return e.loop.Err }); err != nil {
+		return err
+	}
+	current := &rooms.Prefetch{}
+	defer func() { current.Discard() }()
+	for {
+		records, err := decoder.takeGroup()
+		if err != nil || len(records)+len(current.Records) == 0 {
+			return err
+		}
+		next := rooms.NewPrefetch(records)
+		current.Wait()
+		err = e.replayGroup(current, next)
+		current.Discard()
+		if current = next; err != nil {
+			return err
+		}
+	}
+}
+
+// replayGroup starts next, and applies the records of current. It continues with the same record after a room was busy.
+func (e *Engine) replayGroup(current, next *rooms.Prefetch) error {
+	remaining, hasStarted := current.Records, false
+	return e.runReplayTask(func() error {
+		if !hasStarted {
+			hasStarted = true
+			e.rooms.StartPrefetch(current, next)
+			e.executeEffects()
+		}
+		for ; len(remaining) > 0; remaining = remaining[1:] {
+			if err := e.runIteration(func() error { return e.rooms.ApplyRecord(remaining[0]) }); err != nil {
 				return err
 			}
-			group, groupSize = nil, 0
 		}
-	}
-	return nil
+		e.loop.ApplyWrites()
+		return e.loop.Err
+	})
 }
 
-// decodeRecord checks no signature, because the record was sealed under this server's secret.
-func decodeRecord(payload []byte) (replayedRecord, error) {
-	record := replayedRecord{LogRecord: &pb.LogRecord{}}
-	// The fields that this release lacks include the join times of earlier ones.
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, record.LogRecord); err != nil {
-		return record, err
-	}
-	for _, signed := range record.Events {
-		decoded, err := event.Decode(signed)
-		if err != nil {
-			return record, err
-		}
-		record.events = append(record.events, decoded)
-	}
-	return record, nil
-}
-
-// replayGroup continues with the same record after a room was busy.
-func (e *Engine) replayGroup(group []replayedRecord) error {
+func (e *Engine) runReplayTask(change func() error) error {
 	return e.updateWhenIdle(context.Background(), writeLane, func() error {
 		if e.recovery.HasReplayed() {
 			return errors.New("Replay was called after MarkRecovered, when a room may already serve the state between two records")
 		}
-		for ; len(group) > 0; group = group[1:] {
-			if err := e.runIteration(func() error { return e.rooms.ApplyRecord(group[0].LogRecord, group[0].events) }); err != nil {
-				return err
-			}
-			e.rooms.UnloadReplayedRooms()
-		}
-		return nil
+		return change()
 	})
-}
-
-// decodeRecords converts the readings in payloads, which any run may have written, to this run's clock. It needs no iteration. It
-// observes all the checkpoints first, since a later one bounds the age of an earlier one.
-func (e *Engine) decodeRecords(payloads [][]byte) (records []replayedRecord, err error) {
-	records = make([]replayedRecord, len(payloads))
-	now, checkpoints := e.options.Clock.Now(), make([]elapsed.Checkpoint, len(payloads))
-	for index, payload := range payloads {
-		if records[index], err = decodeRecord(payload); err == nil {
-			checkpoints[index], err = elapsed.DecodeCheckpoint(records[index].ElapsedCheckpoint)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("decode log record: %w", err)
-		}
-		e.loop.ElapsedClock.ObserveReturned(checkpoints[index], now)
-	}
-	for index, record := range records {
-		record.ElapsedCheckpoint = nil
-		commit.ConvertReadings(record.LogRecord, func(reading elapsed.Time) elapsed.Time {
-			return e.loop.ElapsedClock.ConvertReading(reading, checkpoints[index], now)
-		})
-	}
-	return records, nil
 }

@@ -17,32 +17,60 @@ const (
 // RaiseWriteValue sets the value of digest to at least value in batch, and returns its previous one, which is 0 if it is
 // absent. The batch of the previous call must have been applied. It calls getBatch only for a change.
 func (s *Store) RaiseWriteValue(getBatch func() *Batch, digest [sha256.Size]byte, value uint64) (previous uint64, err error) {
+	return writeValueRows{store: s, getBatch: getBatch, known: make(map[string][]byte)}.raiseValue(digest, value)
+}
+
+// writeValueRows reads its own writes before their batch is applied.
+type writeValueRows struct {
+	store    *Store
+	getBatch func() *Batch
+	// known has nil for an absent row.
+	known map[string][]byte
+}
+
+func (w writeValueRows) getRow(key []byte) ([]byte, error) {
+	if value, isKnown := w.known[string(key)]; isKnown {
+		return value, nil
+	}
+	return w.store.getRow(key)
+}
+
+func (w writeValueRows) putRow(key, value []byte) {
+	w.known[string(key)] = value
+	w.getBatch().putRow(key, value)
+}
+
+func encodeWriteSlotKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint32([]byte(writeSlotPrefix), uint32(index%writeSlotCount))
+}
+
+func (w writeValueRows) raiseValue(digest [sha256.Size]byte, value uint64) (previous uint64, err error) {
 	key := append([]byte(writeValuePrefix), digest[:]...)
-	previous, _, err = s.readNumberPair(key)
+	previous, _, err = readNumberPair(w, key)
 	if err != nil || value <= previous {
 		return previous, err
 	}
-	index, _, countErr := s.readNumberPair([]byte(writeCountKey))
-	slotKey := binary.BigEndian.AppendUint32([]byte(writeSlotPrefix), uint32(index%writeSlotCount))
-	evictedDigest, slotErr := s.getRow(slotKey)
+	index, _, countErr := readNumberPair(w, []byte(writeCountKey))
+	slotKey := encodeWriteSlotKey(index)
+	evictedDigest, slotErr := w.getRow(slotKey)
 	evictedKey := append([]byte(writeValuePrefix), evictedDigest...)
-	_, evictedIndex, evictedErr := s.readNumberPair(evictedKey)
+	_, evictedIndex, evictedErr := readNumberPair(w, evictedKey)
 	if err := errors.Join(countErr, slotErr, evictedErr); err != nil {
 		return 0, err
 	}
-	batch := getBatch()
 	if evictedIndex+writeSlotCount == index {
-		batch.deleteRow(evictedKey)
+		w.known[string(evictedKey)] = nil
+		w.getBatch().deleteRow(evictedKey)
 	}
-	batch.putRow(key, binary.AppendUvarint(binary.AppendUvarint(nil, value), index))
-	batch.putRow(slotKey, digest[:])
-	batch.putRow([]byte(writeCountKey), binary.AppendUvarint(nil, index+1))
+	w.putRow(key, binary.AppendUvarint(binary.AppendUvarint(nil, value), index))
+	w.putRow(slotKey, digest[:])
+	w.putRow([]byte(writeCountKey), binary.AppendUvarint(nil, index+1))
 	return previous, nil
 }
 
 // ReadWriteValue returns the value of digest, which is 0 if it is absent.
 func (s *Store) ReadWriteValue(digest []byte) (uint64, error) {
-	value, _, err := s.readNumberPair(append([]byte(writeValuePrefix), digest...))
+	value, _, err := readNumberPair(s, append([]byte(writeValuePrefix), digest...))
 	return value, err
 }
 
@@ -53,8 +81,8 @@ func (c *RowCache) FindWriteValue(digest []byte) uint64 {
 }
 
 // readNumberPair decodes a row of up to two varints. An absent one is 0.
-func (s *Store) readNumberPair(key []byte) (first, second uint64, err error) {
-	row, err := s.getRow(key)
+func readNumberPair(rows rowReader, key []byte) (first, second uint64, err error) {
+	row, err := rows.getRow(key)
 	first, size := binary.Uvarint(row)
 	second, _ = binary.Uvarint(row[max(size, 0):])
 	return first, second, err

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -67,10 +68,8 @@ func (t *Table) RaiseWriteValue(digest writeepoch.Digest, value uint64) uint64 {
 
 // ReplayWriteValues applies values from the mirrored log.
 func (t *Table) ReplayWriteValues(values []*pb.WriteValue) {
-	for _, logged := range values {
-		var digest writeepoch.Digest
-		copy(digest[:], logged.Digest)
-		t.storeWriteValue(digest, logged.Value)
+	if len(values) > 0 {
+		t.options.CheckStore(store.RaiseWriteValues(t.options.GetStore(), t.options.Pipeline.GetWrites, values))
 	}
 }
 

@@ -70,10 +70,10 @@ func (m *Machine) HasMembership(id event.MembershipID) bool { return m.membershi
 // AddMembership must be called for each new entry of this server, from any source. The membership starts with an
 // overdue lease, unless it inherits one from the previous leader. A join extends that lease at once. For an entry
 // from the disk, a mirror or a peer it stays overdue until the device resumes, or else the membership gets its
-// leave.
-func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
+// leave. isLoaded is set for an entry from the disk, since only a stored entry can have a stored JoinRecord.
+func (m *Machine) AddMembership(r *Room, entry *roster.Entry, isLoaded bool) {
 	added := &membership{entry: entry}
-	if entry.ID != m.committedID {
+	if isLoaded {
 		added.loadRecord(m.host.FindJoinRecord(entry.ID))
 	}
 	registerMembership(m, r, added)

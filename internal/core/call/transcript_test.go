@@ -204,7 +204,7 @@ func (s *transcript) applyEvent(body *pb.Event) {
 	s.lines = append(s.lines, fmt.Sprintf("commit entry %s key %d", body.Sender, entry.PublicKey[0]))
 	s.room.own.Detach()
 	s.room.own.ApplyEntry(&event.Event{MembershipID: id, Body: body}, false)
-	s.AddMembership(s.room, s.room.own.Find(id))
+	s.AddMembership(s.room, s.room.own.Find(id), false)
 }
 
 // recoverEntry is the return of an entry that the disk had lost.

@@ -236,7 +236,7 @@ func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, so
 	case *pb.Event_CallEntry:
 		// The tombstone makes a leave final in every order of arrival.
 		isLive := writer.Entries.Find(applied.MembershipID) != nil || r.findLeave(applied.MembershipID) == nil
-		isApplied := isLive && r.applyEntry(writer, applied, isHistory)
+		isApplied := isLive && r.applyEntry(writer, applied, isHistory, false)
 		if isApplied {
 			r.table.GetWrites().PutLiveEntry(r.Hash, applied)
 		}
@@ -267,12 +267,12 @@ func (r *Room) addControlEvent(added *event.Event, source graph.Source) {
 	}
 }
 
-// applyEntry also gives each entry of this server a lease, however the entry got here.
-func (r *Room) applyEntry(writer *replication.Origin, applied *event.Event, isHistory bool) bool {
+// applyEntry also gives each entry of this server a lease, however the entry got here. isLoaded is set for one from the store.
+func (r *Room) applyEntry(writer *replication.Origin, applied *event.Event, isHistory, isLoaded bool) bool {
 	isCurrent := writer.Entries.ApplyEntry(applied, isHistory)
 	r.Stage.updateEntry(writer.Entries.Find(applied.MembershipID))
 	if writer == r.Own && !r.table.Calls.HasMembership(applied.MembershipID) {
-		r.table.Calls.AddMembership(r.Call, writer.Entries.Find(applied.MembershipID))
+		r.table.Calls.AddMembership(r.Call, writer.Entries.Find(applied.MembershipID), isLoaded)
 	}
 	return isCurrent
 }
@@ -292,13 +292,12 @@ func (r *Room) dateRemoval(added *event.Event, source graph.Source) elapsed.Time
 	return elapsed.Time(added.Signed.RemovalElapsedUs)
 }
 
-// ApplyRecord applies a record of this server's own log. events has its decoded Events.
-func (t *Table) ApplyRecord(record *pb.LogRecord, events []*event.Event) error {
-	t.Accounts.ReplayWriteValues(record.WriteValues)
+// ApplyRecord applies all of record but its WriteValues.
+func (t *Table) ApplyRecord(record LogRecord) error {
 	if err := t.replayFetchMarkers(record.FetchMarkers); err != nil {
 		return err
 	}
-	for _, replayed := range events {
+	for _, replayed := range record.DecodedEvents {
 		r, err := t.EnsureRoom(replayed.RoomID)
 		if err != nil {
 			return err
@@ -322,10 +321,9 @@ func (t *Table) ApplyRecord(record *pb.LogRecord, events []*event.Event) error {
 	for _, readable := range record.ReadableRanges {
 		t.GetWrites().PutReadableRange(readable)
 	}
-	t.GuestRecords.replayRecord(record)
-	t.ApplyDecisions(record)
-	t.deleteReplayedJoinTimes(events)
-	t.ApplyWrites()
+	t.GuestRecords.replayRecord(record.LogRecord)
+	t.ApplyDecisions(record.LogRecord)
+	t.deleteReplayedJoinTimes(record.DecodedEvents)
 	return t.Err
 }
 

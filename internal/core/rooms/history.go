@@ -57,6 +57,9 @@ func (h roomHistory) FindReadLimit(serverName string) stream.ReadLimit {
 	if slices.Contains(h.openReaders, serverName) {
 		return stream.ReadLimit{State: stream.ReadLimitOpen}
 	}
+	if h.isNew {
+		return stream.ReadLimit{}
+	}
 	limit, err := h.table.Store.FindReadLimit(h.Hash, serverName)
 	h.table.CheckStore(err)
 	return limit

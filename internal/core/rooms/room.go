@@ -25,6 +25,8 @@ type Room struct {
 	leaves  leaveFilter
 	// openReaders is store.Room.OpenReaders at the load.
 	openReaders []string
+	// isNew is set if the store had no row of the room at its load.
+	isNew bool
 
 	sync       roomsync.State
 	Backlog    Backlog

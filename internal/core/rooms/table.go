@@ -99,7 +99,7 @@ type Table struct {
 	// Request is the API request that the core is attempting.
 	Request      roomsync.Request
 	NextUnloadAt clock.Time
-	// retainedRoomCount is the rooms that the last unloading during the replay has left.
+	// retainedRoomCount is the rooms that the last unloading during the replay could not unload.
 	retainedRoomCount int
 }
 
@@ -165,7 +165,8 @@ func (t *Table) addRoom(roomID string, stored store.Room, control *graph.Graph, 
 	if !t.Recovery.HasReplayed() {
 		r.sync.MarkPartOfStart()
 	}
-	r.leaves.isComplete = len(stored.Positions) == 0
+	r.isNew = len(stored.Positions) == 0
+	r.leaves.isComplete = r.isNew
 	r.Room = t.Replication.AddRoom(roomID, r.Hash[:], roster.New(r.GetExclusion), roomHistory{r}, stored.Positions)
 	r.Roster.IsSuspect = r.isSuspect
 	r.Call = t.Calls.AddRoom(roomID, r.Roster, r.Own.Entries, roomState{r})
@@ -178,7 +179,7 @@ func (t *Table) addRoom(roomID string, stored store.Room, control *graph.Graph, 
 		stored.LiveEntries = nil
 	}
 	for _, entry := range stored.LiveEntries {
-		r.applyEntry(r.EnsureOrigin(entry.Stream.Origin), entry, false)
+		r.applyEntry(r.EnsureOrigin(entry.Stream.Origin), entry, false, true)
 	}
 	r.Backlog.loadFetchMarkers()
 	r.ApplyGraphUpdate()
@@ -200,22 +201,6 @@ func (t *Table) UnloadIdleRooms() {
 			t.UnloadRoom(r)
 		}
 	}
-}
-
-// maxReplayedRoomCount is how many rooms the replay of a start loads before it unloads those without a call.
-const maxReplayedRoomCount = 1024
-
-// UnloadReplayedRooms keeps the memory of a replay independent of the server's history. It needs an iteration without pending effects.
-func (t *Table) UnloadReplayedRooms() {
-	if t.Recovery.HasReplayed() || len(t.Loaded) < t.retainedRoomCount+maxReplayedRoomCount {
-		return
-	}
-	for _, r := range t.Loaded {
-		if r.Own.Entries.CountEntries() == 0 && !r.IsBlocked(roomsync.UseState) && r.Backlog.entry.userID == "" && len(r.Backlog.fetchedAdmissions)+len(r.Backlog.writtenOffers) == 0 && !r.IsExchanging() && r.Control.CanClose() {
-			t.UnloadRoom(r)
-		}
-	}
-	t.retainedRoomCount = len(t.Loaded)
 }
 
 // isIdle reports whether nothing depends on the room being in memory.
