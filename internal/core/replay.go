@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/rollcall/rollcall/internal/core/rooms"
 )
@@ -23,15 +24,16 @@ func (e *Engine) Replay(payloads ...[]byte) error {
 		return err
 	}
 	current := &rooms.Prefetch{}
-	defer func() { current.Discard() }()
+	var readers sync.WaitGroup
+	defer func() { readers.Wait(); current.Discard() }()
 	for {
 		records, err := decoder.takeGroup()
 		if err != nil || len(records)+len(current.Records) == 0 {
 			return err
 		}
 		next := rooms.NewPrefetch(records)
-		current.Wait()
-		err = e.replayGroup(current, next)
+		readers.Wait()
+		err = e.replayGroup(current, next, &readers)
 		current.Discard()
 		if current = next; err != nil {
 			return err
@@ -39,13 +41,15 @@ func (e *Engine) Replay(payloads ...[]byte) error {
 	}
 }
 
-// replayGroup starts next, and applies the records of current. It continues with the same record after a room was busy.
-func (e *Engine) replayGroup(current, next *rooms.Prefetch) error {
+// replayGroup starts the reads of next, and applies the records of current. It continues with the same record after a room was busy.
+func (e *Engine) replayGroup(current, next *rooms.Prefetch, readers *sync.WaitGroup) error {
 	remaining, hasStarted := current.Records, false
 	return e.runReplayTask(func() error {
 		if !hasStarted {
 			hasStarted = true
-			e.rooms.StartPrefetch(current, next)
+			for _, read := range e.rooms.StartPrefetch(current, next) {
+				readers.Go(read)
+			}
 			e.executeEffects()
 		}
 		for ; len(remaining) > 0; remaining = remaining[1:] {

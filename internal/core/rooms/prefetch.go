@@ -5,7 +5,6 @@ import (
 	"errors"
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
@@ -37,7 +36,6 @@ type Prefetch struct {
 	entryIDs map[string][]event.MembershipID
 	loads    []prefetchedRoom
 	pins     []*store.Pin
-	readers  sync.WaitGroup
 }
 
 type prefetchedRoom struct {
@@ -54,8 +52,9 @@ func NewPrefetch(records []LogRecord) *Prefetch {
 	return &Prefetch{Records: records, entryIDs: listEntryIDs(records)}
 }
 
-// StartPrefetch adds the rooms of finished, whose reads have ended, and starts those of p. It needs an iteration without pending effects.
-func (t *Table) StartPrefetch(finished, p *Prefetch) {
+// StartPrefetch adds the rooms of finished, whose reads have ended, and returns the reads of p, which the caller runs concurrently
+// on other goroutines. It needs an iteration without pending effects.
+func (t *Table) StartPrefetch(finished, p *Prefetch) (reads []func()) {
 	t.unloadReplayedRooms(finished, p)
 	t.addPrefetchedRooms(finished)
 	t.ApplyWrites()
@@ -75,9 +74,9 @@ func (t *Table) StartPrefetch(finished, p *Prefetch) {
 	parts := slices.Collect(slices.Chunk(p.loads, max(len(p.loads)/runtime.GOMAXPROCS(0)+1, minPrefetchPartSize)))
 	p.pins = make([]*store.Pin, len(parts)+1)
 	for index, part := range parts {
-		p.readers.Go(func() { p.pins[index] = p.loadRooms(t, part) })
+		reads = append(reads, func() { p.pins[index] = p.loadRooms(t, part) })
 	}
-	p.readers.Go(func() { p.pins[len(parts)] = t.Store.GetRowCache().PinLeaves(memberships) })
+	return append(reads, func() { p.pins[len(parts)] = t.Store.GetRowCache().PinLeaves(memberships) })
 }
 
 func listEntryIDs(records []LogRecord) map[string][]event.MembershipID {
@@ -155,12 +154,8 @@ func (t *Table) unloadReplayedRooms(pending ...*Prefetch) {
 	}
 }
 
-// Wait returns when the reads have ended. It needs no iteration.
-func (p *Prefetch) Wait() { p.readers.Wait() }
-
-// Discard waits for the reads, and frees what the Table has not taken. It needs no iteration.
+// Discard frees what the Table has not taken. It follows the reads, and needs no iteration.
 func (p *Prefetch) Discard() {
-	p.Wait()
 	for _, pin := range p.pins {
 		pin.Release()
 	}
