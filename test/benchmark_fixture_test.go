@@ -235,6 +235,7 @@ func (d *minimalDevice) joinCall(roomID string) error {
 func (d *minimalDevice) rejoinCall(previous *minimalDevice) error {
 	d.join = proto.CloneOf(previous.join)
 	d.join.IsResume, d.join.RejoinContext, d.join.AgeMs = true, previous.rejoinContext, uint32(time.Since(time.UnixMicro(d.join.DecidedAtUs)).Milliseconds())
+	d.join.LeaseAgeMs = uint32(limits.LeaseDelay.Milliseconds())
 	request := &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: d.join}}
 	if err := d.sendRequest(request, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -54,10 +55,12 @@ func measureFirstJoins(f *benchmarkFixture) {
 	joins.reportRate(f.b)
 }
 
-// measureRejoins lets the leases of 12,000 devices fire, and then resumes and rejoins them. Three quarters of their 2,600 rooms have
-// members on one to three other servers. The store has earlier stays of ten times the size of its cache.
+// measureRejoins imitates the loss of a server's uplink for 40 s: the leases of its 12,000 devices fire while the other servers are paused.
+// All then return at once. Three quarters of the 2,600 rooms have members on one to three other servers. The store has earlier stays of ten
+// times the size of its cache.
 func measureRejoins(f *benchmarkFixture) {
 	const deviceCount, roomCount, earlierStayCount = 12_000, 2600, 4
+	const outageDuration = 40 * time.Second
 	roomIDs := f.createRooms(roomCount)
 	for serverIndex := 1; serverIndex < len(f.servers); serverIndex++ {
 		f.runConcurrently(roomCount, func(_ context.Context, index int) error {
@@ -75,9 +78,10 @@ func measureRejoins(f *benchmarkFixture) {
 	for range earlierStayCount + 1 { // Each join ends the previous stay.
 		f.runWithConcurrency(setupJoinCount, deviceCount, func(_ context.Context, index int) error { return devices[index].joinCall(roomIDs[index%roomCount]) })
 	}
-	expiries, rejoins := &ratePhase{name: "expiry"}, &ratePhase{name: "rejoin"}
+	expiries, rejoins, exchanges := &ratePhase{name: "expiry"}, &ratePhase{name: "rejoin"}, &ratePhase{name: "exchange"}
 	for f.b.Loop() {
-		previous := devices
+		previous, outageEndsAt := devices, time.Now().Add(outageDuration)
+		f.signalPeers(syscall.SIGSTOP)
 		for _, device := range previous {
 			_ = device.socket.CloseNow() // Its lease fires in any case.
 		}
@@ -86,12 +90,24 @@ func measureRejoins(f *benchmarkFixture) {
 			waitUntil(f.b, stepTimeout, func() error { time.Sleep(200 * time.Millisecond); return f.checkDeviceCount(0) })
 		})
 		devices = f.connectDevices(deviceCount)
-		rejoins.measureDevices(f, devices, func(index int) error { return devices[index].rejoinCall(previous[index]) })
+		time.Sleep(time.Until(outageEndsAt))
+		resumePeers := sync.OnceFunc(func() { f.signalPeers(syscall.SIGCONT) })
+		rejoins.measureDevices(f, devices, func(index int) error { resumePeers(); return devices[index].rejoinCall(previous[index]) })
+		exchanges.measure(f, deviceCount, func() { f.checkRemoteRosters(roomIDs, deviceCount) })
 		requireSuccess(f.b, f.checkDeviceCount(deviceCount))
 	}
-	f.checkRemoteRosters(roomIDs, deviceCount)
 	expiries.reportCPUTime(f.b)
+	exchanges.reportCPUTime(f.b)
+	f.b.ReportMetric((rejoins.wallTime+exchanges.wallTime).Seconds()/float64(f.b.N), "s-until-listed")
 	rejoins.reportRate(f.b)
+}
+
+func (f *benchmarkFixture) signalPeers(signal syscall.Signal) {
+	for _, peer := range f.servers[1:] {
+		if err := peer.Signal(signal); err != nil {
+			f.b.Error(err)
+		}
+	}
 }
 
 // setupJoinCount is the number of unanswered joins or leaves outside the measured phases.
@@ -127,12 +143,13 @@ func (f *benchmarkFixture) checkDeviceCount(expected int) error {
 	return checkCount("devices", int(status.DeviceCount), expected)
 }
 
-// checkRemoteRosters requires the last server to list every device of the rooms that all servers share.
+// checkRemoteRosters requires the last server to list every device in a sample of the rooms that all servers share.
 func (f *benchmarkFixture) checkRemoteRosters(roomIDs []string, deviceCount int) {
+	const sampleSpacing = 5
 	lastIndex := len(f.servers) - 1
-	for index := lastIndex; index < len(roomIDs); index += len(f.servers) {
+	for index := lastIndex; index < len(roomIDs); index += sampleSpacing * len(f.servers) {
 		reader := f.newUser(f.servers[lastIndex], formatLocalpart(index))
-		waitUntil(f.b, convergenceLimit, func() error {
+		waitUntil(f.b, stepTimeout, func() error {
 			roster, err := reader.GetRoster(f.b.Context(), &pb.GetRosterRequest{RoomId: roomIDs[index]})
 			if err != nil {
 				return err

@@ -246,6 +246,7 @@ func (p *Pipeline) finalizeNext(ctx context.Context, pacer *clock.Pacer) (*Batch
 	if ctx.Err() != nil || pacer.WaitUntilDue(ctx) != nil {
 		return nil, nil //nolint:nilerr // The end of ctx is no error.
 	}
+	p.Signer.ComputePending() // Without an idle core, the event loop would compute them all.
 	finalized, err := p.options.Finalize()
 	if err != nil {
 		return nil, err

@@ -64,22 +64,8 @@ func runFirstJoins(t testing.TB, e *Engine, joinCount int) (loopTime, wallTime t
 			}
 		}
 	})
-	roomIDs := make([]string, joinCount/callSize+1)
-	var creators errgroup.Group
-	creators.SetLimit(64)
-	for index := range roomIDs {
-		creators.Go(func() (err error) {
-			roomIDs[index], _, err = e.CreateRoom(t.Context(), fmt.Sprintf("@owner%d:a", index), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
-			return err
-		})
-	}
-	must(0, creators.Wait())
-	readLoopTime := func() time.Duration {
-		var used unix.Timespec
-		must(0, e.stage(func() error { runtime.LockOSThread(); return unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) }))
-		return time.Duration(used.Nano())
-	}
-	initialLoopTime, startedAt := readLoopTime(), time.Now()
+	roomIDs := createPublicRooms(t, e, joinCount/callSize+1)
+	initialLoopTime, startedAt := readLoopTime(e), time.Now()
 	for start := 0; start < joinCount; start += batchSize {
 		nowUs := int64(e.options.Clock.Now())
 		batch := &pb.EdgeBatch{CreatedAtUs: nowUs}
@@ -100,13 +86,36 @@ func runFirstJoins(t testing.TB, e *Engine, joinCount int) (loopTime, wallTime t
 	for receiptCount.Load() < int64(joinCount) && !t.Failed() {
 		time.Sleep(time.Millisecond)
 	}
-	return readLoopTime() - initialLoopTime, time.Since(startedAt)
+	return readLoopTime(e) - initialLoopTime, time.Since(startedAt)
+}
+
+func createPublicRooms(t testing.TB, e *Engine, roomCount int) []string {
+	roomIDs := make([]string, roomCount)
+	var creators errgroup.Group
+	creators.SetLimit(64)
+	for index := range roomIDs {
+		creators.Go(func() (err error) {
+			roomIDs[index], _, err = e.CreateRoom(t.Context(), fmt.Sprintf("@owner%d:a", index), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
+			return err
+		})
+	}
+	must(0, creators.Wait())
+	return roomIDs
+}
+
+// readLoopTime locks the event loop to its thread, and returns that thread's CPU time.
+func readLoopTime(e *Engine) time.Duration {
+	var used unix.Timespec
+	must(0, e.stage(func() error { runtime.LockOSThread(); return unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) }))
+	return time.Duration(used.Nano())
 }
 
 // startStandaloneEngine returns a ready engine with a store on the disk.
-func startStandaloneEngine(t testing.TB) *Engine {
+func startStandaloneEngine(t testing.TB) *Engine { return startEngineWithClock(t, clock.NewRuntime()) }
+
+func startEngineWithClock(t testing.TB, runtimeClock clock.Clock) *Engine {
 	opened := must(store.Open(store.Options{Directory: t.TempDir()}))
-	key, runtimeClock := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), clock.NewRuntime()
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	servers := must(directory.Create(key, directory.Server{Name: "a", Address: "a:1", CurrentKey: key.Public().(ed25519.PublicKey)}))
 	e := must(New(Options{
 		ServerName: "a", Incarnation: NewIncarnation(), StartedAt: runtimeClock.Now(), Directory: directory.NewHolder(servers, nil), Store: opened, Mirror: absentMirror{},
@@ -134,16 +143,7 @@ func startStandaloneEngine(t testing.TB) *Engine {
 func BenchmarkRequestsOnALargeServer(b *testing.B) {
 	const roomCount = 18_000
 	e := startStandaloneEngine(b)
-	var creators errgroup.Group
-	creators.SetLimit(64)
-	roomIDs := make([]string, roomCount)
-	for index := range roomIDs {
-		creators.Go(func() (err error) {
-			roomIDs[index], _, err = e.CreateRoom(b.Context(), fmt.Sprintf("@owner%d:a", index), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
-			return err
-		})
-	}
-	must(0, creators.Wait())
+	roomIDs := createPublicRooms(b, e, roomCount)
 	b.Run("GetStatus", func(b *testing.B) {
 		for b.Loop() {
 			if loadedCount := e.GetStatus().LoadedRoomCount; loadedCount != roomCount {

@@ -57,6 +57,10 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		}
 	case call.PushAbsences:
 		e.replication.PushAbsences(e.rooms.Loaded[effect.Room.ID].Room, effect.Absences)
+	case call.LeaseFired:
+		e.options.Metrics.firedLeases.Inc()
+		e.rooms.Loaded[effect.RoomID].MarkUsed() // The rejoin would otherwise wait for a load, and then for the room's other servers.
+		e.expiredRows.fired = append(e.expiredRows.fired, effect)
 	case call.Notice:
 		e.executeCallNotice(effect)
 	}
@@ -70,8 +74,6 @@ func (e *Engine) executeCallNotice(notice call.Notice) {
 		e.recovery.HoldGrace(e.loop.Now)
 	case call.AbsencesChanged:
 		e.rooms.SignalReadiness()
-	case call.LeaseFired:
-		e.options.Metrics.firedLeases.Inc()
 	case call.JoinShed:
 		e.options.Metrics.shedJoins.Inc()
 	}

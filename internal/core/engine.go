@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -122,6 +123,8 @@ type Engine struct {
 	stopped chan struct{}
 	// takeover runs completeTakeover.
 	takeover sync.WaitGroup
+	// isGraceOver is that of the last finalisation. Most resumes of a grace period find their memberships, and read no rows.
+	isGraceOver atomic.Bool
 
 	// The fields below, and everything reachable from them, belong to the event loop.
 	loop     *loopstate.State
@@ -137,6 +140,7 @@ type Engine struct {
 
 	calls        *call.Machine
 	edges        map[*call.Edge]*EdgeLink
+	expiredRows  expiredRows
 	requestHooks requests.Hooks
 	accounts     *account.Table
 	erasures     *account.Erasures

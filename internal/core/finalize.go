@@ -39,6 +39,8 @@ func (e *Engine) finalizeBatch() {
 	e.sendEdgeBatches(e.calls.TakeBatches(position, e.replication.ListRenewals, func() *pb.LeaseUpdate { return e.recovery.NewLeaseUpdate(e.loop.Now) }))
 	e.loop.ApplyWrites()
 	e.rooms.Notices.MarkApplied()
+	e.expiredRows.updatePins(e.options.Store.GetRowCache(), e.loop.Now)
+	e.isGraceOver.Store(e.loop.Now >= e.recovery.GetGraceEndTime())
 	if isRenewing {
 		e.replication.SendRenewals(e.getRenewalKind(), e.loop.Pipeline.GetMirrorIndex(), e.calls.IsOverloaded())
 	}

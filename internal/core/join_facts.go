@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -43,13 +45,13 @@ type joinPin struct {
 // prefetchedPart is a sequence of a batch's inputs, without the closes.
 type prefetchedPart struct {
 	inputs []*pb.SessionInput
-	// pins omits resumes, which read nothing while their membership is live. Their Pins are set after reads.
+	// pins has the joins for which mayReadRows is true. Their Pins are set after reads.
 	pins   []joinPin
 	reads  sync.WaitGroup
 	isLast bool
 }
 
-// findKeys returns nil for a resume, and for a nil message.
+// findKeys returns nil for a message that was not prefetched.
 func (p *prefetchedPart) findKeys(message *pb.Join) *admission.Keys {
 	for index := range p.pins {
 		if p.pins[index].message == message {
@@ -65,10 +67,10 @@ func (p *joinPrefetcher) prefetchParts(e *Engine, inputs []*pb.SessionInput) ite
 		var started []*prefetchedPart
 		for isFirst := true; isFirst || len(started) > 0; isFirst = false {
 			if isFirst {
-				started = append(started, p.takePart(&inputs))
+				started = append(started, p.takePart(e, &inputs))
 			}
 			for len(inputs) > 0 && len(started) <= prefetchConcurrency {
-				next := p.takePart(&inputs)
+				next := p.takePart(e, &inputs)
 				next.reads.Go(func() { e.pinJoins(next.pins) })
 				started = append(started, next)
 			}
@@ -84,11 +86,11 @@ func (p *joinPrefetcher) prefetchParts(e *Engine, inputs []*pb.SessionInput) ite
 }
 
 // takePart removes the next part from inputs.
-func (p *joinPrefetcher) takePart(inputs *[]*pb.SessionInput) *prefetchedPart {
+func (p *joinPrefetcher) takePart(e *Engine, inputs *[]*pb.SessionInput) *prefetchedPart {
 	part := &prefetchedPart{}
 	for ; len(*inputs) > 0 && len(part.pins) < maxPartJoinCount; *inputs = (*inputs)[1:] {
 		input := (*inputs)[0]
-		if device, message := p.observeInput(input), input.GetRequest().GetJoin(); device != nil && message != nil && !message.IsResume {
+		if device, message := p.observeInput(input), input.GetRequest().GetJoin(); device != nil && message != nil && mayReadRows(message, e.isGraceOver.Load()) {
 			part.pins = append(part.pins, joinPin{session: input.Session, device: device, message: message})
 		}
 		if input.GetClose() == nil {
@@ -99,6 +101,12 @@ func (p *joinPrefetcher) takePart(inputs *[]*pb.SessionInput) *prefetchedPart {
 	return part
 }
 
+// mayReadRows is false for a resume whose membership is probably live, since that reads nothing.
+func mayReadRows(message *pb.Join, isGraceOver bool) bool {
+	leaseAge := time.Duration(max(message.LeaseAgeMs, message.UnconfirmedMs)) * time.Millisecond
+	return !message.IsResume || leaseAge+limits.KeepAliveInterval >= limits.LeaseDelay && isGraceOver
+}
+
 // pinJoins sets each Pin. It must not run in an iteration.
 func (e *Engine) pinJoins(pins []joinPin) {
 	joins := make([]store.JoinKeys, len(pins))
@@ -106,23 +114,35 @@ func (e *Engine) pinJoins(pins []joinPin) {
 	for index, join := range pins {
 		device, message := join.device, join.message
 		request, keys := admission.NewRequest(message, device.UserId, device.DeviceId), admission.ComputeKeys(message.RoomId, device.UserId, device.DeviceId)
-		rows := store.JoinKeys{RoomID: message.RoomId, UserID: device.UserId, Memberships: []event.MembershipID{request.ID}, Expiries: []event.MembershipID{keys.Device, keys.LastJoin, keys.Operator}}
-		writeepoch.RecordJoin(device.UserId, message.WriteEpoch, func(digest writeepoch.Digest, _ uint64) uint64 { rows.WriteDigest = digest[:]; return 0 })
-		if request.IsRejoin() {
-			rows.Memberships, rows.Expiries = append(rows.Memberships, request.PreviousID), append(rows.Expiries, request.PreviousID)
+		joins[index], pins[index].keys = listJoinRows(&request, keys), keys
+		if request.IsRejoin() && !message.IsResume {
 			baselines = append(baselines, func() { e.addMissingBaseline(message.RoomId, keys.Device) })
-		} else {
-			rows.Removals = keys.Removals[:]
 		}
-		joins[index], pins[index].keys = rows, keys
 		e.rooms.Deferred.PrefetchUser(device.UserId)
 	}
 	for index, pin := range e.options.Store.GetRowCache().PinJoins(joins) {
+		pin.DecodeExpiries()
 		pins[index].Pin = pin
 	}
 	for _, addBaseline := range baselines {
 		addBaseline()
 	}
+}
+
+// listJoinRows returns the rows that package call reads for request. Those of a resume suffice if its membership has a leave.
+func listJoinRows(request *admission.Request, keys *admission.Keys) store.JoinKeys {
+	rows := store.JoinKeys{RoomID: request.Message.RoomId, Memberships: []event.MembershipID{request.ID}, Expiries: []event.MembershipID{keys.Device, keys.Operator}}
+	switch {
+	case request.Message.IsResume:
+		rows.Expiries = append(rows.Expiries, request.ID)
+		return rows
+	case request.IsRejoin():
+		rows.Memberships, rows.Expiries = append(rows.Memberships, request.PreviousID), append(rows.Expiries, keys.LastJoin, request.PreviousID)
+	default:
+		rows.JoiningUserID, rows.Removals, rows.Expiries = request.UserID, keys.Removals[:], append(rows.Expiries, keys.LastJoin)
+	}
+	writeepoch.RecordJoin(request.UserID, request.Message.WriteEpoch, func(digest writeepoch.Digest, _ uint64) uint64 { rows.WriteDigest = digest[:]; return 0 })
+	return rows
 }
 
 // observeInput returns the device of the input's session, or nil.
@@ -178,6 +198,7 @@ func (e *Engine) addMissingBaseline(roomID string, deviceKey event.MembershipID)
 	})
 	_ = e.stage(func() error {
 		if leave != nil && proto.Equal(rooms.CallHost{Table: e.rooms}.FindExpiry(deviceKey[:]), expiry) {
+			expiry = proto.CloneOf(expiry)
 			if expiry.MayFollowDeviceRemoval = expiry.FirstJoin == nil; expiry.MayFollowDeviceRemoval {
 				expiry.ControlParents = leave.Body.ControlParents
 			} else {

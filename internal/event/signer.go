@@ -14,8 +14,10 @@ import (
 const signatureGroupSize = 4
 
 // Signer computes signatures on other goroutines, while its caller goes on with the events: an ID does not cover the
-// signature. Its zero value is ready for use. It is not safe for concurrent use.
+// signature. Its zero value is ready for use. Only ComputePending is safe for concurrent use.
 type Signer struct {
+	// mutex guards the writes of pending, and its reads by ComputePending.
+	mutex   sync.Mutex
 	pending []*pendingSignature
 	// uncomputed counts the elements of pending without a signature.
 	uncomputed sync.WaitGroup
@@ -47,7 +49,10 @@ func (s *Signer) StartSigning(body *pb.Event, key ed25519.PrivateKey) (*Event, e
 	}
 	unsigned.Signed.Signature, unsigned.IsSignaturePending = make([]byte, ed25519.SignatureSize), true
 	s.uncomputed.Add(1)
-	if s.pending = append(s.pending, &pendingSignature{event: unsigned, key: key}); len(s.pending)%signatureGroupSize == 0 {
+	s.mutex.Lock()
+	s.pending = append(s.pending, &pendingSignature{event: unsigned, key: key})
+	s.mutex.Unlock()
+	if len(s.pending)%signatureGroupSize == 0 {
 		go s.computeSignatures(slices.All(s.pending[len(s.pending)-signatureGroupSize:]))
 	}
 	return unsigned, nil
@@ -64,7 +69,17 @@ func (s *Signer) Finish() {
 	for _, computed := range s.pending {
 		computed.event.Signed.Signature, computed.event.IsSignaturePending = computed.signature, false
 	}
+	s.mutex.Lock()
 	s.pending = nil
+	s.mutex.Unlock()
+}
+
+// ComputePending computes the signatures that no goroutine has begun, so that the next Finish has few left.
+func (s *Signer) ComputePending() {
+	s.mutex.Lock()
+	pending := s.pending
+	s.mutex.Unlock()
+	s.computeSignatures(slices.Backward(pending))
 }
 
 func (s *Signer) computeSignatures(group iter.Seq2[int, *pendingSignature]) {

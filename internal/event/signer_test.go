@@ -1,6 +1,7 @@
 package event
 
 import (
+	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,8 @@ import (
 func TestSignerSignsEveryEventByFinish(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var signer Signer
+		var helpers sync.WaitGroup
+		defer helpers.Wait()
 		for _, eventCount := range rapid.SliceOfN(rapid.IntRange(0, 3*signatureGroupSize), 1, 3).Draw(t, "eventCounts") {
 			var started []*Event
 			for index := range eventCount {
@@ -19,7 +22,9 @@ func TestSignerSignsEveryEventByFinish(t *testing.T) {
 				if err != nil || !pending.IsSignaturePending {
 					t.Fatalf("got %v and %v, expected a pending signature", pending, err)
 				}
-				started = append(started, pending)
+				if started = append(started, pending); rapid.Bool().Draw(t, "hasHelper") {
+					helpers.Go(signer.ComputePending)
+				}
 			}
 			signer.Finish()
 			for _, finished := range started {

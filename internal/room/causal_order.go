@@ -82,6 +82,9 @@ func (g *Graph) ListPrecedingEvents(userID string) [][]byte {
 	return eventIDs
 }
 
+// HasCallRemoval reports whether g has accepted any CallRemoval.
+func HasCallRemoval(g *Graph) bool { return len(g.removalSenders) > 0 }
+
 // HasCallEndAfter reports whether the resolved state has an end of the call that does not precede an entry with parentIDs.
 func (g *Graph) HasCallEndAfter(parentIDs [][]byte) bool {
 	return slices.ContainsFunc(g.removalSenders, func(sender keyIndex) bool {

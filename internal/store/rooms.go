@@ -171,7 +171,13 @@ func (s *Store) ListPositions(room RoomHash) (positions []*stream.Position, err 
 }
 
 func encodeMembershipKey(prefix byte, room RoomHash, id event.MembershipID) []byte {
-	return append(encodeRoomKey(prefix, room), id[:]...)
+	return appendMembershipKey(make([]byte, 0, membershipKeySize), prefix, room, id)
+}
+
+const membershipKeySize = 1 + len(RoomHash{}) + len(event.MembershipID{})
+
+func appendMembershipKey(buffer []byte, prefix byte, room RoomHash, id event.MembershipID) []byte {
+	return append(append(append(buffer, prefix), room[:]...), id[:]...)
 }
 
 // PutLiveEntry makes a join or an update the content of its membership.
@@ -183,15 +189,6 @@ func (b *Batch) PutLiveEntry(room RoomHash, entry *event.Event) {
 func (s *Store) ReadLiveEntry(room RoomHash, id event.MembershipID) (*event.Event, error) {
 	value, err := s.getRow(encodeMembershipKey(prefixLive, room, id))
 	if err != nil {
-		return nil, err
-	}
-	return decodeEvent(value)
-}
-
-// FindLiveEntry is ReadLiveEntry, but returns nil if the entry is not stored.
-func (s *Store) FindLiveEntry(room RoomHash, id event.MembershipID) (*event.Event, error) {
-	value, err := s.getRow(encodeMembershipKey(prefixLive, room, id))
-	if value == nil {
 		return nil, err
 	}
 	return decodeEvent(value)
@@ -216,13 +213,21 @@ func (s *Store) FindLeave(room RoomHash, id event.MembershipID) (*Leave, error) 
 
 func findLeave(rows rowReader, room RoomHash, id event.MembershipID) (*Leave, error) {
 	value, err := rows.getRow(encodeMembershipKey(prefixLeave, room, id))
-	if value == nil {
+	if err != nil {
 		return nil, err
+	}
+	return decodeLeave(id, value)
+}
+
+// decodeLeave returns nil for a nil value.
+func decodeLeave(id event.MembershipID, value []byte) (*Leave, error) {
+	if value == nil {
+		return nil, nil
 	}
 	if len(value) != 1+len(event.ID{}) {
 		return nil, fmt.Errorf("tombstone of membership %s has %d bytes", id, len(value))
 	}
-	return &Leave{Reason: pb.LeaveReason(value[0]), EventID: event.ID(value[1:])}, err
+	return &Leave{Reason: pb.LeaveReason(value[0]), EventID: event.ID(value[1:])}, nil
 }
 
 // SetRoomActive records whether a room is loaded at the next start.

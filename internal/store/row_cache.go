@@ -41,6 +41,8 @@ type cachedRow struct {
 	isLoaded bool
 	// value is nil for an absent row.
 	value []byte
+	// expiry is nil, or the decoded value of an Expiry. Its readers share it.
+	expiry *pb.Expiry
 	// roomCount is used only for the prefix of a user's joined rooms. With isLoaded, it is an upper bound of their number.
 	roomCount int
 }
@@ -53,7 +55,9 @@ type Pin struct {
 
 // JoinKeys names the rows that decide one join.
 type JoinKeys struct {
-	RoomID, UserID string
+	RoomID string
+	// JoiningUserID is empty, or the user whose rooms are counted because it may join a further one.
+	JoiningUserID string
 	// Memberships selects both a LocalTombstone and a Leave.
 	Memberships, Expiries, Removals []event.MembershipID
 	// WriteDigest, which may be nil, is that of the join's write epoch.
@@ -98,6 +102,18 @@ func (p *Pin) Release() {
 	p.rows = nil
 }
 
+// DecodeExpiries spares the event loop the decoding of the pinned rows of FindExpiry.
+func (p *Pin) DecodeExpiries() {
+	for _, row := range p.rows {
+		if row.key[0] == prefixExpiry {
+			p.cache.mutex.Lock()
+			found := *row
+			p.cache.mutex.Unlock()
+			_, _ = p.cache.decodeExpiry(found) // FindExpiry reports the error.
+		}
+	}
+}
+
 // recordWrite ignores value with isDeletion.
 func (p *Pin) recordWrite(key, value []byte, isDeletion bool) {
 	isJoinedRoom := key[0] == prefixJoined && !isDeletion
@@ -111,7 +127,7 @@ func (p *Pin) recordWrite(key, value []byte, isDeletion bool) {
 		return
 	}
 	row := p.addRow(key)
-	row.value, row.isLoaded = nil, true
+	row.value, row.expiry, row.isLoaded = nil, nil, true
 	if !isDeletion {
 		row.value = append([]byte{}, value...)
 	}
@@ -121,15 +137,17 @@ func (p *Pin) recordWrite(key, value []byte, isDeletion bool) {
 func (c *RowCache) PinJoins(joins []JoinKeys) []*Pin {
 	pins := make([]*Pin, len(joins))
 	var unloaded []*cachedRow
+	buffer := make([]byte, 0, 64)
 	for index, join := range joins {
-		pins[index] = &Pin{cache: c}
-		keys := join.encodeKeys()
+		pin := &Pin{cache: c, rows: make([]*cachedRow, 0, 2*len(join.Memberships)+len(join.Expiries)+len(join.Removals)+2)}
+		pins[index] = pin
+		room := HashRoomID(join.RoomID)
 		c.mutex.Lock()
-		for _, key := range keys {
-			if row := pins[index].addRow(key); !row.isLoaded {
+		join.visitKeys(room, buffer, func(key []byte) {
+			if row := pin.addRow(key); !row.isLoaded {
 				unloaded = append(unloaded, row)
 			}
-		}
+		})
 		c.mutex.Unlock()
 	}
 	if len(unloaded) > 0 {
@@ -138,28 +156,30 @@ func (c *RowCache) PinJoins(joins []JoinKeys) []*Pin {
 	return pins
 }
 
-func (k JoinKeys) encodeKeys() [][]byte {
-	keys, room := [][]byte{encodeUserKey(prefixJoined, k.UserID)}, HashRoomID(k.RoomID)
+// visitKeys encodes each key in the empty slice buffer.
+func (k JoinKeys) visitKeys(room RoomHash, buffer []byte, visit func(key []byte)) {
+	if k.JoiningUserID != "" {
+		visit(encodeUserKey(prefixJoined, k.JoiningUserID))
+	}
 	for _, id := range k.Memberships {
-		keys = append(keys, encodeIDKey(prefixTombstone, id[:]), encodeMembershipKey(prefixLeave, room, id))
+		visit(append(append(buffer, prefixTombstone), id[:]...))
+		visit(appendMembershipKey(buffer, prefixLeave, room, id))
 	}
 	for _, key := range k.Expiries {
-		keys = append(keys, encodeIDKey(prefixExpiry, key[:]))
+		visit(append(append(buffer, prefixExpiry), key[:]...))
 	}
 	for _, key := range k.Removals {
-		keys = append(keys, encodeIDKey(prefixLastRemoval, key[:]))
+		visit(append(append(buffer, prefixLastRemoval), key[:]...))
 	}
 	if k.WriteDigest != nil {
-		keys = append(keys, append([]byte(writeValuePrefix), k.WriteDigest...))
+		visit(append(append(buffer, writeValuePrefix...), k.WriteDigest...))
 	}
-	return keys
 }
 
 // loadRows needs rows pinned. It reads them in the order of their keys, since one iterator then opens each table once.
 func (c *RowCache) loadRows(rows []*cachedRow) error {
 	slices.SortFunc(rows, func(a, b *cachedRow) int { return strings.Compare(a.key, b.key) })
-	var valueRows []*cachedRow
-	var keys [][]byte
+	valueRows, keys := make([]*cachedRow, 0, len(rows)), make([][]byte, 0, len(rows))
 	for _, row := range slices.Compact(rows) {
 		if row.key[0] == prefixJoined {
 			c.loadRoomCount(row)
@@ -240,9 +260,29 @@ func (c *RowCache) FindLocalTombstone(id event.MembershipID) (*pb.LocalTombstone
 	return findCachedMessage[pb.LocalTombstone](c, prefixTombstone, id[:])
 }
 
-// FindExpiry is that of Store.
+// FindExpiry is that of Store, except that the caller must not change the result.
 func (c *RowCache) FindExpiry(deviceKey []byte) (*pb.Expiry, error) {
+	if found := c.findRow(append(append(make([]byte, 0, 1+len(event.MembershipID{})), prefixExpiry), deviceKey...)); found.isLoaded {
+		return c.decodeExpiry(found)
+	}
 	return findCachedMessage[pb.Expiry](c, prefixExpiry, deviceKey)
+}
+
+// decodeExpiry takes the copy of a row, and keeps the result in that row unless it has been written since.
+func (c *RowCache) decodeExpiry(found cachedRow) (*pb.Expiry, error) {
+	if found.value == nil || found.expiry != nil {
+		return found.expiry, nil
+	}
+	expiry := &pb.Expiry{}
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(found.value, expiry); err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if row := c.rows[found.key]; row != nil && bytes.Equal(row.value, found.value) {
+		row.expiry = expiry
+	}
+	return expiry, nil
 }
 
 // FindLastRemoval returns nil if key has none.
@@ -252,5 +292,8 @@ func (c *RowCache) FindLastRemoval(key event.MembershipID) (*pb.LastRemoval, err
 
 // FindLeave is that of Store.
 func (c *RowCache) FindLeave(room RoomHash, id event.MembershipID) (*Leave, error) {
+	if row := c.findRow(appendMembershipKey(make([]byte, 0, membershipKeySize), prefixLeave, room, id)); row.isLoaded {
+		return decodeLeave(id, row.value)
+	}
 	return findLeave(c, room, id)
 }

@@ -48,7 +48,9 @@ func TestRowCacheIsNeverStale(t *testing.T) {
 				batch = s.NewBatch()
 			case 4:
 				readers.Go(func() {
-					pins <- cache.PinJoins([]JoinKeys{{UserID: userID, Expiries: []event.MembershipID{key, {0}}}})[0]
+					pin := cache.PinJoins([]JoinKeys{{JoiningUserID: userID, Expiries: []event.MembershipID{key, {0}}}})[0]
+					pin.DecodeExpiries()
+					pins <- pin
 				})
 			case 5:
 				if len(pins) > 0 {

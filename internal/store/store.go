@@ -23,12 +23,6 @@ import (
 )
 
 const (
-	// cacheSize bounds the block cache and the memtables together, because Pebble reserves
-	// memtables from the cache: the open one, and one that it keeps for reuse.
-	cacheSize = 2*memTableSize + blockCacheSize
-	// blockCacheSize is small because reads are scattered over the whole history, and the operating
-	// system caches the tables. journal/decisions/roster/flat-memory.md has the cost of other sizes.
-	blockCacheSize = 2 << 20
 	// memTableSize also bounds each write-ahead log, and so the replay after a crash.
 	memTableSize     = 4 << 20
 	maxMemTableCount = 8
@@ -68,6 +62,7 @@ type Store struct {
 	deferred  deferredApply
 	db        *pebble.DB
 	lock      *pebble.Lock
+	blocks    *blockCache
 	options   Options
 	failure   *failure
 	pages     pageFile
@@ -130,8 +125,10 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 	if s.lock, err = pebble.LockDirectory(options.Directory, options.FS); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
 	}
+	s.blocks = newBlockCache()
 	defer func() {
 		if err != nil {
+			s.blocks.close()
 			_ = s.lock.Close() // err is the cause
 		}
 	}()
@@ -146,7 +143,7 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 		Logger:                      pebbleLogger{options.Logger},
 		ErrorIfExists:               mustBeNew,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		CacheSize:                   cacheSize,
+		Cache:                       s.blocks.cache,
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       l0CompactionThreshold,
@@ -159,6 +156,7 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 					s.failure.record(err)
 				}
 			},
+			FlushBegin:     s.blocks.observeFlush,
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.failure.record(info.Details) },
 		},
 	}
@@ -318,6 +316,7 @@ func (s *Store) Close() error {
 		return s.GetError()
 	}
 	err := errors.Join(s.db.Close(), s.lock.Close())
+	s.blocks.close()
 	return errors.Join(s.GetError(), err)
 }
 

@@ -49,6 +49,8 @@ func (c *chain) listKnown(eventIDs [][]byte) [][]byte {
 	return slices.DeleteFunc(slices.Clone(eventIDs), func(id []byte) bool { return id[0] > c.length })
 }
 
+func (*chain) HasCallRemoval() bool { return true }
+
 func (c *chain) HasCallEndAfter(parentIDs [][]byte) bool {
 	return follows(c.callEnd, c.listKnown(parentIDs))
 }

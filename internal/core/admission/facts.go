@@ -93,6 +93,7 @@ type Room struct {
 // Graph is the queries of room.Graph that order removals against a baseline.
 type Graph interface {
 	HasAllEvents(eventIDs [][]byte) bool
+	HasCallRemoval() bool
 	HasCallEndAfter(parentIDs [][]byte) bool
 	HasUserRemovalAfter(userID string, targets, countMarkers []uint64, parentIDs [][]byte) bool
 	HasRoomExitAfter(userID string, parentIDs [][]byte) bool

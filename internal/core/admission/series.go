@@ -43,7 +43,7 @@ func ListPrecedingIDs(series *pb.Expiry) [][]byte {
 
 // ListBaselineIDs returns the events that form the baseline of series together with their ancestors.
 func ListBaselineIDs(series *pb.Expiry) [][]byte {
-	return append(ListPrecedingIDs(series), series.GetObservedHeads()...)
+	return slices.Concat(series.GetControlParents(), series.GetFirstJoin().GetPrecedingEventIds(), series.GetObservedHeads())
 }
 
 // DecodeContext returns the rejoin context of r as the series that ends with the membership id, or nil if r has no valid one.
@@ -75,7 +75,10 @@ func (r *Request) FindSeries(facts *Facts, id event.MembershipID) *pb.Expiry {
 			stored = carried
 		}
 	}
-	return cmp.Or(stored, &pb.Expiry{MembershipId: id[:]})
+	if stored == nil {
+		return &pb.Expiry{MembershipId: bytes.Clone(id[:])}
+	}
+	return stored
 }
 
 // CountUserRemovals returns how often all devices of userID were removed from the call.
@@ -111,14 +114,16 @@ func (r *Room) FindNamedRemoval(userID string, series *pb.Expiry) (reason pb.Lea
 // FindRemovalSince returns the reason of a removal of a device that is outside the baseline of series, or UNSPECIFIED.
 func (r *Room) FindRemovalSince(userID, deviceID string, series *pb.Expiry) pb.LeaveReason {
 	baselineIDs, removalCount := ListBaselineIDs(series), r.CountUserRemovals(userID)
-	targets := []uint64{ComputeDeviceKey(r.ID, userID, deviceID).GetPrefix(), ComputeDeviceKey(r.ID, userID, "").GetPrefix()}
+	hasStoredRemoval := func() bool {
+		targets := []uint64{ComputeDeviceKey(r.ID, userID, deviceID).GetPrefix(), ComputeDeviceKey(r.ID, userID, "").GetPrefix()}
+		return series.MayFollowDeviceRemoval && r.Graph.HasUserRemovalAfter(userID, targets[:1], nil, nil) ||
+			r.Graph.HasUserRemovalAfter(userID, targets, r.ListCountMarkers(userID, removalCount), baselineIDs)
+	}
 	switch {
 	case r.Graph.HasCallEndAfter(baselineIDs):
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	// A removal that applies by its proof is not in the graph yet, and so counts as later.
-	case removalCount > max(series.UserRemovalCount, r.countMarkers(userID, r.Graph.GetRemovalReason)),
-		series.MayFollowDeviceRemoval && r.Graph.HasUserRemovalAfter(userID, targets[:1], nil, nil),
-		r.Graph.HasUserRemovalAfter(userID, targets, r.ListCountMarkers(userID, removalCount), baselineIDs):
+	case removalCount > series.UserRemovalCount && removalCount > r.countMarkers(userID, r.Graph.GetRemovalReason), r.Graph.HasCallRemoval() && hasStoredRemoval():
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	case r.Graph.HasReplacedExitAfter(userID, baselineIDs):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM

@@ -20,9 +20,11 @@ func (m *Machine) readFacts(r *Room, j *Join) *admission.Facts {
 	facts := &admission.Facts{Now: m.getElapsedTime(), AccessError: m.host.CheckAccess(j.UserID, j.DeviceID)}
 	facts.Sync.MayRecoverLostEvents = m.recovery.MayRecoverLostEvents(m.now)
 	stored, keys := &facts.Stored, j.getKeys()
-	stored.Own, stored.DeviceExpiry, stored.LastJoin = m.readTombstones(r, j.ID), m.host.FindExpiry(keys.Device[:]), m.host.FindExpiry(keys.LastJoin[:]).GetLastJoin()
-	if j.IsRejoin() {
-		stored.Previous = m.readTombstones(r, j.PreviousID)
+	stored.Own, stored.DeviceExpiry = m.readTombstones(r, j.ID), m.host.FindExpiry(keys.Device[:])
+	if stored.Own.Leave == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED { // These rows decide only on a membership that may still begin.
+		if stored.LastJoin = m.host.FindExpiry(keys.LastJoin[:]).GetLastJoin(); j.IsRejoin() {
+			stored.Previous = m.readTombstones(r, j.PreviousID)
+		}
 	}
 	if continuedID := j.GetContinuedID(); !j.IsFirstJoin() {
 		stored.RestoredExpiry, stored.OperatorRow = m.host.FindExpiry(continuedID[:]), m.host.FindExpiry(keys.Operator[:])

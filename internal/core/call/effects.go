@@ -82,6 +82,12 @@ type PushAbsences struct {
 	Absences *roster.Absences
 }
 
+// LeaseFired precedes the leave of a membership whose device is silent, and may return.
+type LeaseFired struct {
+	RoomID, UserID, DeviceID string
+	ID                       event.MembershipID
+}
+
 // RecordProbe reports that the device whose resume mark has MarkDigest is about to resume.
 type RecordProbe struct{ MarkDigest uint32 }
 
@@ -96,7 +102,6 @@ const (
 	ResumesDelayed
 	// AbsencesChanged may complete a roster that the API waits for.
 	AbsencesChanged
-	LeaseFired
 	JoinShed
 )
 
@@ -112,6 +117,7 @@ func (Acknowledge) isEffect()       {}
 func (MarkDirty) isEffect()         {}
 func (PushAbsences) isEffect()      {}
 func (RecordProbe) isEffect()       {}
+func (LeaseFired) isEffect()        {}
 func (Notice) isEffect()            {}
 
 // HandleCommit passes in the result of a Commit. It returns an error if an event that the server itself needs has

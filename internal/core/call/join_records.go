@@ -41,7 +41,9 @@ func (m *Machine) recordJoin(j *Join) {
 	}
 	if j.IsRejoin() {
 		facts.Stored.RestoredExpiry = m.host.FindExpiry(j.PreviousID[:])
-		record.Predecessor = j.FindSeries(&facts, j.PreviousID)
+		if record.Predecessor = j.FindSeries(&facts, j.PreviousID); len(admission.ListBaselineIDs(record.Predecessor)) == 0 {
+			record.Predecessor = proto.CloneOf(record.Predecessor) // restoreBaseline changes it.
+		}
 	} else {
 		record.FirstJoin = &pb.FirstJoin{PrecedingEventIds: j.room.state.GetGraph().ListPrecedingEvents(j.UserID)}
 		record.FirstJoin.OperatorSerial = admission.GetOperatorSerial(m.host.FindExpiry(j.getKeys().Operator[:]))
@@ -98,7 +100,7 @@ func (member *membership) decodeRecord(record *pb.JoinRecord) {
 func (member *membership) restoreBaseline() {
 	if series := member.predecessor; series != nil && len(admission.ListBaselineIDs(series)) == 0 {
 		// No copy of the baseline remains, but the events that precede the entry have not refused it.
-		series.ControlParents = member.room.state.ListEntryParents(member.entry.ID)
+		series.ControlParents = member.entry.ControlParents
 	}
 }
 
@@ -126,6 +128,10 @@ func (member *membership) encodeRejoinContext(j *Join) []byte {
 func (m *Machine) restoreSeries(member *membership, j *Join) {
 	switch {
 	case member.firstJoin != nil || member.predecessor != nil || len(j.Message.RejoinContext) == 0:
+	case member.isNew: // Its JoinRecord is the next effect, and its admission has checked every removal that a complete state has.
+		if !m.isStateComplete(member.room) {
+			m.RecheckRoom(member.room)
+		}
 	case j.IsRejoin():
 		member.restoreRecord(&pb.JoinRecord{Predecessor: j.DecodeContext(j.PreviousID), UsedGraceMs: uint32(member.usedGrace.Milliseconds())})
 		m.RecheckRoom(member.room)
@@ -150,7 +156,7 @@ func (m *Machine) buildExpiry(expired *membership) *pb.Expiry {
 	expiry, deviceKey := expired.continueSeries(maxPredecessorCount), admission.ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId)
 	expiry.DeviceKey = deviceKey[:]
 	if expired.predecessor == nil {
-		expiry.ControlParents, expiry.ObservedHeads = r.state.ListEntryParents(entry.ID), expired.listObservedHeads()
+		expiry.ControlParents, expiry.ObservedHeads = entry.ControlParents, expired.listObservedHeads()
 		expiry.UserRemovalCount = r.getControl().CountUserRemovals(entry.UserID)
 	}
 	// After a loss, the resolved state may have a room join from before or after that of the membership.

@@ -48,6 +48,7 @@ type Host interface {
 	// FindSponsor returns the creator of the link of a local guest, and "" for an account.
 	FindSponsor(roomID, userID string) string
 	FindLocalTombstone(event.MembershipID) *pb.LocalTombstone
+	// FindExpiry returns a message that the caller must not change.
 	FindExpiry(deviceKey []byte) *pb.Expiry
 	FindJoinRecord(event.MembershipID) *pb.JoinRecord
 	FindLastRemoval(key event.MembershipID) *pb.LastRemoval

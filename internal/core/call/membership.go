@@ -190,7 +190,7 @@ func mayFollowOutage(m *Machine, member *membership) bool {
 
 func (m *Machine) expireMembership(expired *membership) {
 	if !expired.isEnding {
-		m.addEffect(LeaseFired)
+		m.addEffect(LeaseFired{expired.room.ID, expired.entry.UserID, expired.entry.Content.DeviceId, expired.entry.ID})
 	}
 	m.endMembership(expired, cmp.Or(m.getOwnExclusion(expired), pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED))
 }

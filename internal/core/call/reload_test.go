@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -55,6 +56,22 @@ func TestRemovalThatArrivesAfterSeveralReloadsEndsTheLastMembership(t *testing.T
 		if expected := "commit leave @u1:a key 4 LEAVE_REASON_REMOVED_FROM_CALL"; !slices.Contains(s.lines, expected) {
 			t.Errorf("hasLeave is %t: got %q, expected %q", hasLeave, s.lines, expected)
 		}
+	}
+}
+
+// A recheck visits every local member, so a storm of rejoins would be quadratic in a large call.
+func TestRejoinWithAContextRechecksNoOtherMember(t *testing.T) {
+	s := newTranscript(t, 10)
+	s.sendJoin(1, 1, false)
+	s.finalizeBatch()
+	s.SetTime(s.now.Add(time.Second))
+	rejoin := newRejoin(2, 1)
+	rejoin.GetJoin().AgeMs = 1
+	rejoin.GetJoin().RejoinContext = wire.Encode(s.membershipsOf[formatUserID(1)][0].continueSeries(maxContextPredecessorCount))
+	s.room.mayExcludeOwn = false
+	s.sendRequest(1, rejoin)
+	if live := s.membershipsOf[formatUserID(1)][0]; live.predecessor == nil || s.room.mayExcludeOwn {
+		t.Errorf("the predecessor is %v and mayExcludeOwn is %t after %q, expected a predecessor and false", live.predecessor, s.room.mayExcludeOwn, s.lines)
 	}
 }
 

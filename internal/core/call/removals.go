@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
@@ -127,7 +129,7 @@ func (m *Machine) HangUpDevice(r *Room, userID, deviceID string, writeEpoch *pb.
 	deviceKey := admission.ComputeDeviceKey(r.ID, userID, deviceID)
 	target := admission.Target{UserID: userID, DeviceMarker: deviceKey.GetPrefix()}
 	m.addEffect(StoreRemoval{target.ComputeKey(r.ID), &pb.LastRemoval{Reason: reason, RemovalElapsedUs: int64(m.getElapsedTime()), WriteEpoch: writeEpoch}})
-	series := m.host.FindExpiry(deviceKey[:])
+	series := proto.CloneOf(m.host.FindExpiry(deviceKey[:]))
 	if live := m.findDeviceMembership(r, userID, deviceID); live != nil {
 		series, leave = m.buildExpiry(live), newServerLeave(m, live, reason)
 	}

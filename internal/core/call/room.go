@@ -16,8 +16,6 @@ type RoomState interface {
 	GetGraph() Graph
 	// FindLeave returns UNSPECIFIED unless the membership has a leave.
 	FindLeave(event.MembershipID) (pb.LeaveReason, event.ID)
-	// ListEntryParents returns the control parents of the entry of a live membership, or nil.
-	ListEntryParents(event.MembershipID) [][]byte
 	// GetExclusion returns why the roster hides an entry, or UNSPECIFIED.
 	GetExclusion(*roster.Entry) pb.LeaveReason
 	// FindDenial returns why a user is outside the room, or nil.

@@ -102,13 +102,13 @@ func (*transcript) DescribeOrigins() []*pb.RoomOrigin                       { re
 
 func (*transcript) GetRemovalReason(string, event.MembershipID) pb.LeaveReason { return 0 }
 
-func (*transcript) ListEntryParents(event.MembershipID) [][]byte { return nil }
-func (*transcript) HasAllEvents([][]byte) bool                   { return true }
-func (*transcript) PrecedesEntry(event.ID, [][]byte) bool        { return false }
-func (*transcript) HasRoomExitAfter(string, [][]byte) bool       { return false }
-func (*transcript) HasCallEndAfter([][]byte) bool                { return false }
-func (*transcript) ListPrecedingEvents(string) [][]byte          { return nil }
-func (*transcript) ListHeadIDs() [][]byte                        { return nil }
+func (*transcript) HasAllEvents([][]byte) bool             { return true }
+func (*transcript) PrecedesEntry(event.ID, [][]byte) bool  { return false }
+func (*transcript) HasRoomExitAfter(string, [][]byte) bool { return false }
+func (*transcript) HasCallRemoval() bool                   { return true }
+func (*transcript) HasCallEndAfter([][]byte) bool          { return false }
+func (*transcript) ListPrecedingEvents(string) [][]byte    { return nil }
+func (*transcript) ListHeadIDs() [][]byte                  { return nil }
 
 func (*transcript) HasReplacedExitAfter(string, [][]byte) bool                    { return false }
 func (*transcript) HasUserRemovalAfter(string, []uint64, []uint64, [][]byte) bool { return false }

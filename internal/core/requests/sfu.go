@@ -115,7 +115,7 @@ func (r *Room) findFinalExclusion(entry *roster.Entry) pb.LeaveReason {
 		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	}
 	// An entry that was never shown may have overtaken the invite or the unban of its user.
-	if wasShown := entry.GetHiddenReason() != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED; wasShown || r.GetState().HasAllEvents(r.ListEntryParents(entry.ID)) {
+	if wasShown := entry.GetHiddenReason() != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED; wasShown || r.GetState().HasAllEvents(entry.ControlParents) {
 		return reason
 	}
 	return r.Control.GetExclusion(entry.UserID, entry.ID)

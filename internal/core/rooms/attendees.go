@@ -204,6 +204,8 @@ type callGraph struct {
 	attendees *Attendees
 }
 
+func (g callGraph) HasCallRemoval() bool { return roomgraph.HasCallRemoval(g.Graph) }
+
 func (g callGraph) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
 	return g.Graph.HasRoomExitAfter(g.attendees.getRepresentative(userID), parentIDs)
 }

@@ -143,14 +143,6 @@ func (r roomState) FindLeave(id event.MembershipID) (reason pb.LeaveReason, even
 	return reason, eventID
 }
 
-func (r *Room) ListEntryParents(id event.MembershipID) [][]byte {
-	stored, err := r.table.GetStore().FindLiveEntry(r.Hash, id)
-	if r.table.CheckStore(err); stored == nil {
-		return nil
-	}
-	return stored.Body.ControlParents
-}
-
 func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {
 	member := r.GetState().GetMemberEvent(r.Attendees.getRepresentative(userID))
 	return member.Membership, member.ID

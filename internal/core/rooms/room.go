@@ -63,6 +63,9 @@ func (r *Room) EnsureOrigin(serverName string) *replication.Origin {
 // MarkDirty has the open batch publish and replicate the room.
 func (r *Room) MarkDirty() { r.table.Replication.MarkDirty(r.Room) }
 
+// MarkUsed keeps the room loaded for IdleTimeout.
+func (r *Room) MarkUsed() { r.usedAt = r.table.Now }
+
 // IsCreated reports whether the server has the room's create event.
 func (r *Room) IsCreated() bool { return r.GetState().GetCreator() != "" }
 

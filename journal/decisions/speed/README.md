@@ -16,6 +16,7 @@
 | [delivery-cost](delivery-cost.md) | The server's cost for each delivered key |
 | [device-memory](device-memory.md) | Resident memory and keep-alives for each device |
 | [join-rate](join-rate.md) | Signing and reading beside the event loop |
+| [rejoin-rate](rejoin-rate.md) | The rejoins after an outage read nothing on the event loop |
 | [packet-budget-causes](packet-budget-causes.md) | The packet budget throttled for causes that it cannot relieve |
 | [where-the-time-goes](where-the-time-goes.md) | The phases of a join in `peak`, beside their limit |
 | [loop-priority](loop-priority.md) | A busy event loop outranks the other threads |
