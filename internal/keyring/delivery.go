@@ -1,6 +1,10 @@
 package keyring
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
 
 // delivery records which of the ring's own keys have arrived at one member. Both arrays are indexed by generation
 // slot, and refer to the generation in member.heldGenerations. A member that may have lost those keys may have lost its
@@ -107,4 +111,14 @@ func (r *Ring) isPendingDelivered() bool {
 		}
 	}
 	return true
+}
+
+// isPendingOwed reports whether distributeKeys is about to send the pending generation to an origin with holders of current.
+func (r *roster) isPendingOwed(current *generation, now clock.Time) bool {
+	for index := range r.origins {
+		if target := &r.origins[index]; target.owed != owedNone && target.isFresh(now) && target.holderCounts[current.generationSlot] > 0 {
+			return true
+		}
+	}
+	return false
 }

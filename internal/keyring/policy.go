@@ -18,6 +18,8 @@ const (
 	switchMargin = 250 * time.Millisecond
 	// deliveryTimeout is the time that a pending key gets to reach all members.
 	deliveryTimeout = rotationLead - switchMargin
+	// resendTimeout is the time that a repeated pending key gets: a round trip of 1 s, and the servers' batching.
+	resendTimeout = 2 * time.Second
 	// A rotation that starts earlier than rotationLead lets the server use up to maxSlack of the difference, in which
 	// the bundles of many senders share one write to each peer. See journal/decisions/speed/delivery-cost.md.
 	maxSlack = 500 * time.Millisecond
@@ -166,11 +168,18 @@ func (r *Ring) getSwitchTime(now clock.Time) clock.Time {
 	if r.isLasting(r.pending, now) && r.isPendingDelivered() {
 		return min(at, max(now, r.pending.installedAt))
 	}
+	// P5: a key that was lost with a connection, and then withheld from a stale origin, is sent before its timeouts apply.
+	if r.isPendingOwed(r.current, now) {
+		return at
+	}
 	at = min(at, r.getEarlySwitchTime(r.pending, now))
 	if r.getOwnOrigin().isFresh(now) && !r.canReplacePending(now) {
 		// The pending generation needs a successor, but the current one would expire before a replacement arrived.
 		// So the pending one becomes current after deliveryTimeout, which gives its successor as long to arrive.
-		at = min(at, max(r.getSuccessorTime(), r.pending.createdAt.Add(r.pending.slack+deliveryTimeout)))
+		// A repetition gets resendTimeout, or half of the time that is left for both.
+		resentAt := r.pending.awaitedSince
+		resendEndsAt := resentAt.Add(min(resendTimeout, r.pending.getValidUntil().Sub(resentAt)/2))
+		at = min(at, max(r.getSuccessorTime(), r.pending.createdAt.Add(r.pending.slack+deliveryTimeout), resendEndsAt))
 	}
 	return at
 }

@@ -16,3 +16,4 @@
 - [A restarted server made a sender switch to a key that a resuming device lacked](report-before-the-rosters.md)
 - [Devices were sent the addition of a member that had left](stale-additions.md)
 - [A busy key link never left its drain](key-link-never-leaves-its-drain.md)
+- [After a restart with a silent device, senders switched to a key that nobody had](switch-to-an-unsent-key.md)

@@ -17,6 +17,8 @@ export const smallCallSize = 128;
 export const keepAliveAge = 5.5 * second;
 /** The time that a pending key gets to reach all members. */
 const deliveryTimeout = deliveryAllowance - switchMargin;
+/** The time that a repeated pending key gets: a round trip of 1 s, and the servers' batching. */
+const resendTimeout = 2 * second;
 
 export interface SenderState {
   readonly table: PeerTable;
@@ -51,12 +53,21 @@ export function getSwitchTime(state: SenderState, now: number): number {
   if (now >= deadline) return now;
   if (isPendingDelivered(state) && isLasting(state, pending, now))
     return Math.min(deadline, Math.max(now, pending.installedAt));
+  // P5: a key that was lost with a connection, and then withheld from a stale origin, is sent before its timeouts apply.
+  if (isPendingOwed(state, now)) return deadline;
   const time = Math.min(deadline, getEarlySwitchTime(state, pending, now));
   if (!table.self?.origin.isFresh(now) || canReplacePending(state, pending, now)) return time;
+  // A repetition gets `resendTimeout`, or half of the time that is left for both it and the successor.
+  const resendEndsAt = pending.awaitedSince + Math.min(resendTimeout, (pending.validUntil - pending.awaitedSince) / 2);
   return Math.min(
     time,
-    Math.max(getSuccessorTime(state, pending), pending.createdAt + pending.slack + deliveryTimeout),
+    Math.max(getSuccessorTime(state, pending), pending.createdAt + pending.slack + deliveryTimeout, resendEndsAt),
   );
+}
+
+/** Returns whether the pending generation is about to be sent to an origin with holders of the current one. */
+function isPendingOwed({ current }: SenderState, now: number): boolean {
+  return [...(current?.holdersByOrigin.keys() ?? [])].some((origin) => origin.owed !== "none" && origin.isFresh(now));
 }
 
 /** Returns whether a large call can afford to rotate at the first leave. */
