@@ -60,10 +60,12 @@ type connection struct {
 	// detachSocket keeps the end of ctx from closing raw, and reports whether it was in time.
 	detachSocket func() bool
 
-	// The owner's mutex guards these four. isReached is set once the TCP connection exists, and with it
+	// The owner's mutex guards these five. isReached is set once the TCP connection exists, and with it
 	// ipAddress if the host has several. hasAlternative is true if the server has another URL or IP address.
 	isReached, hasAlternative bool
 	ipAddress                 string
+	// previouslyCoveredAt is what sweep.coveredAt had for serverURL before this dial.
+	previouslyCoveredAt clock.Time
 	// replaceableAt is when a later dial may cancel this one, unless it is the oldest.
 	replaceableAt clock.Time
 	// isWelcomed is set once the server has sent a frame.

@@ -34,4 +34,16 @@ func TestUnreadAnswerIsNotSilence(t *testing.T) {
 	if opened.silence.checkSilence(clock.Epoch.Add(silenceTimeout), opened.raw) {
 		t.Error("a connection with an unread answer is silent")
 	}
+
+	t.Log("A dial with an unread answer is not joined by another.")
+	opened.isReached, opened.startedAt = true, clock.Epoch
+	dialling := &newOfflineCall(t).connector
+	dialling.mutex.Lock()
+	defer dialling.mutex.Unlock()
+	dialling.dials = []*connection{&opened}
+	dialling.checkDials(dialling.clock.Now().Add(time.Hour))
+	if count := len(dialling.dials); count != 1 || dialling.dials[0] != &opened {
+		t.Errorf("there are %d dials, expected only the answered one", count)
+	}
+	dialling.dials = nil
 }

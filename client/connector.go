@@ -17,6 +17,7 @@ import (
 	"github.com/rollcall/rollcall/internal/keyring"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -208,6 +209,10 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	if at := min(regularAt, sweepAt); now < at {
 		return at
 	}
+	// If an answer is unread, this process is the one that is late, and another handshake would only add to its work.
+	if slices.ContainsFunc(c.dials, func(dialled *connection) bool { return dialled.isReached && tcp.HasInput(dialled.raw) }) {
+		return now.Add(sweepSpacing)
+	}
 	if c.active != nil {
 		c.avoidNode(c.active)
 	}
@@ -246,7 +251,7 @@ func (c *connector) startDial(next *connection, now clock.Time) {
 	}
 	c.cancelSignalWait()
 	c.avoidNode(next)
-	c.sweep.lastDialAt = now
+	c.sweep.lastDialAt, next.previouslyCoveredAt = now, c.sweep.coveredAt[next.serverURL]
 	c.sweep.coverURLs(now, next.serverURL)
 	next.ctx, next.close = context.WithCancelCause(c.ctx)
 	c.dials, c.dialAt = append(c.dials, next), now.Add(dialSpacing)
@@ -306,7 +311,8 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 		return
 	}
 	reached.isReached, reached.ipAddress, reached.hasAlternative = true, ipAddress, reached.hasAlternative || hasAlternative
-	reached.silence.recordInput(c.clock.Now())
+	now := c.clock.Now()
+	reached.silence.recordInput(now)
 	if reached.isMoveTarget {
 		return
 	}
@@ -315,7 +321,10 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 	for _, dialled := range c.dials {
 		if !dialled.isReached && !dialled.isSweepDial {
 			c.cancelDial(dialled)
-			delete(c.sweep.coveredAt, dialled.serverURL)
+			// P6: a dial that has had less than a round trip covers nothing, but the one before it still does.
+			if now < dialled.replaceableAt {
+				c.sweep.coveredAt[dialled.serverURL] = min(c.sweep.coveredAt[dialled.serverURL], dialled.previouslyCoveredAt)
+			}
 		}
 	}
 }

@@ -95,6 +95,30 @@ func TestSweepSparesAnOverloadedServer(t *testing.T) {
 	})
 }
 
+// All devices of a server return within a second, so their handshakes wait.
+func TestEndOfAnOutageCausesOneHandshakeAtFirst(t *testing.T) {
+	for step := range 10 {
+		synctest.Test(t, func(t *testing.T) {
+			const handshakeDuration = 2 * time.Second
+			outage, startedAt := 40*time.Second+time.Duration(step)*250*time.Millisecond, time.Now()
+			handshakeCount := 0
+			for _, dialTimes := range recordOutage(t, 5, time.Millisecond, outage+handshakeDuration, func(string) string {
+				if time.Since(startedAt) < outage {
+					return "drops"
+				}
+				return "hangs"
+			}) {
+				if dialTimes[len(dialTimes)-1] >= outage {
+					handshakeCount++
+				}
+			}
+			if handshakeCount != 1 {
+				t.Errorf("%d nodes were dialled within %v of an outage of %v, expected 1", handshakeCount, handshakeDuration, outage)
+			}
+		})
+	}
+}
+
 // P6: the server's TCP retransmits frames from an outage while the device's own TCP is still in its backoff.
 func TestOldFramesDoNotEndALongSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

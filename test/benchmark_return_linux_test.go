@@ -27,7 +27,8 @@ var (
 	returnDeviceCount  = flag.Int("return-device-count", 8000, "devices on the server that returns")
 	returnRoomSize     = flag.Int("return-room-size", 4, "devices of that server in each room")
 	returnNodeCount    = flag.Int("return-node-count", 5, "nodes of that server")
-	returnPeerCount    = flag.Int("return-peer-count", 3, "other servers, which have one device in every fourth room")
+	returnPeerCount    = flag.Int("return-peer-count", 3, "other servers, of which one has a device in each shared room")
+	returnSharedStride = flag.Int("return-shared-stride", 4, "one room in this many is shared")
 	returnLogDirectory = flag.String("return-log-directory", "", "directory for the nodes' logs and CPU profiles")
 )
 
@@ -112,9 +113,9 @@ func newReturnFixture(b *testing.B) *returnFixture {
 			MembershipEnded: func(client.MembershipID, pb.LeaveReason) { f.endedCount.Add(1) },
 		}})
 	})
-	remoteCount := min(*returnPeerCount, 1) * len(roomIDs) / 4
+	remoteCount := min(*returnPeerCount, 1) * len(roomIDs) / *returnSharedStride
 	f.runWithConcurrency(64, remoteCount, func(ctx context.Context, index int) error {
-		return f.joinWithSDK(ctx, f.servers[1+index%*returnPeerCount], index, roomIDs[4*index], client.JoinOptions{})
+		return f.joinWithSDK(ctx, f.servers[1+index%*returnPeerCount], index, roomIDs[index**returnSharedStride], client.JoinOptions{})
 	})
 	f.memberCount = len(f.devices) + remoteCount
 	return f

@@ -106,9 +106,9 @@ type Options struct {
 
 // Budget is safe for concurrent use. It needs Run for its feedback.
 type Budget struct {
-	options               Options
-	losses                lossSampler
-	unansweredResumeCount atomic.Int64
+	options                                     Options
+	losses                                      lossSampler
+	resumeHandshakeCount, unansweredResumeCount atomic.Int64
 
 	// mutex guards the fields below.
 	mutex                    sync.Mutex

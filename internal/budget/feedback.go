@@ -57,9 +57,12 @@ const (
 	// measurements, and one large overshoot leaves some connections in TCP's backoff for seconds.
 	maxProbingGrowth = 0.02
 	probingShare     = 0.7
-	// startGrowth applies until the first shortage if no device returns. initialRate protects only the resumes after a
-	// restart: any other server would leave it within seconds, by being idle.
+	// startGrowth applies until the first shortage if no device returns. Returning devices raise the rate only as far as they need,
+	// because TCP's backoff after a large overshoot can cost their leases.
 	startGrowth = 1
+	// congestionMemoryCount is the measurements after a congestion for which waiting resumes do not raise the rate. A rate that
+	// stays spent meets the host's limit again within it.
+	congestionMemoryCount = int(10 * time.Second / measurementInterval)
 	// carriedRateDecay gives controller.carriedRate a half-life of 30 s.
 	carriedRateDecay = 0.9977
 )
@@ -75,6 +78,8 @@ type measurement struct {
 	// isUrgentWorkWaiting is set while confirmations or resumes wait for the budget. All less urgent work is then
 	// waiting already, so a lower rate would only delay urgent work.
 	isUrgentWorkWaiting bool
+	// resumeCount is the returning devices whose handshakes wait for the budget or for a thread.
+	resumeCount int
 }
 
 // controller sets the rate. It is pure.
@@ -98,6 +103,9 @@ type controller struct {
 	hasDeviceCount, hasReturningDevices bool
 	// lossMemoryCount is the number of further measurements for which the last loss counts as recent.
 	lossMemoryCount int
+	// congestedCount is lossMemoryCount for a congestion: a loss while the rate was spent or resumes were waiting. The
+	// losses of an outage are none, and say nothing about the rate that the host carries afterwards.
+	congestedCount int
 	// busyCount and coreBusyCount are the measurements in a row with isBusy and with isCoreBusy.
 	busyCount, coreBusyCount int
 	decreaseCounts           map[Shortage]int
@@ -113,22 +121,34 @@ func newController(ceiling float64) controller {
 func (c *controller) observeMeasurement(measured measurement) {
 	c.deficits.countMeasurement()
 	c.countSinceDecrease++
-	c.lossMemoryCount = max(c.lossMemoryCount-1, 0)
+	c.lossMemoryCount, c.congestedCount = max(c.lossMemoryCount-1, 0), max(c.congestedCount-1, 0)
 	if measured.lossShare > 0 {
 		c.lossMemoryCount = maxLossMemoryCount
+	}
+	if measured.lossShare > 0 && (measured.resumeCount > 0 || slices.Max(c.recentRates[:]) >= probingShare*c.rate) {
+		c.congestedCount = congestionMemoryCount
 	}
 	c.busyCount, c.coreBusyCount = extendSeries(c.busyCount, measured.isBusy), extendSeries(c.coreBusyCount, measured.isCoreBusy)
 	c.observeShortage(measured.lossShare > 0 || c.busyCount >= minBusyCount)
 	c.recordSpending(measured.spentRate)
-	isProbing := measured.spentRate >= probingShare*c.rate
+	isProbing, resumeRate := measured.spentRate >= probingShare*c.rate, min(computeResumeRate(measured.resumeCount), c.ceiling)
 	switch {
 	case c.ignoredCount > 0 && !isProbing:
 		c.ignoredCount--
 	case measured.lossShare > 0 && (c.countSinceDecrease > settlingCount || c.shortage != PacketShortage):
 		c.decreaseRate(PacketShortage, max(1-measured.lossShare, 0.5))
+		c.rate = max(c.rate, min(float64(measured.resumeCount), c.ceiling)) // After an outage, floor lacks the devices that will rejoin.
 	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:
+		// Handshakes that wait for a thread have passed the budget, but the writes that follow them have not.
+		previousRate := c.rate
 		c.decreaseRate(CPUShortage, 1)
+		c.rate = max(c.rate, min(previousRate, resumeRate))
 	case measured.isBusy || measured.lossShare > 0:
+	case c.rate < resumeRate && c.congestedCount == 0:
+		c.rate = resumeRate
+	case c.rate < resumeRate/2 && c.countSinceShortage >= settlingCount:
+		// The dials themselves, which no budget paces, may have caused the congestion.
+		c.increaseRate(maxGrowth)
 	case c.rate < c.carriedRate && c.countSinceShortage >= settlingCount && c.lossMemoryCount > 0:
 		c.rate, c.carriedRate, c.hasGrown = min(c.carriedRate/decreaseFactor, c.ceiling), 0, true
 	case c.shortage == NoShortage && c.hasDeviceCount && !c.hasReturningDevices:
@@ -222,6 +242,7 @@ func (b *Budget) Run(ctx context.Context) {
 		b.cpu.observeUsage(usage, elapsed, max(now.Sub(dueAt), b.getPace(now)))
 		measured.spentRate, b.spentCount = b.spentCount/elapsed.Seconds(), 0
 		measured.isUrgentWorkWaiting = len(b.queues[Confirmation].tasks)+len(b.queues[Resume].tasks) > 0
+		measured.resumeCount = b.countWaitingResumes()
 		// The mean over a pause of the process says nothing about the host's capacity.
 		if elapsed < maxMeasurementDuration {
 			b.controller.observeMeasurement(measured)

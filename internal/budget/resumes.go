@@ -11,15 +11,13 @@ const (
 	// resumes a second that one node should be sent.
 	ResumePacketCount = 8
 	maxResumeRate     = 6000
-	// initialRatePerDevice lets a restarted server take its devices back in about 3 s.
-	initialRatePerDevice = 2
 	// lateResumeWait is the wait from which resumes go ahead of the keys that have waited less than MaxPace.
 	lateResumeWait = MaxPace / 2
 )
 
 // SetDeviceCount sets the number of devices that have a membership, and how many of them have yet to resume it
 // after a restart or a stall. The rate never falls below one packet a second for each device, since no promise
-// holds below that anyway. Until the first shortage it is high enough for all of them to resume.
+// holds below that anyway.
 func (b *Budget) SetDeviceCount(deviceCount, absentCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -28,8 +26,22 @@ func (b *Budget) SetDeviceCount(deviceCount, absentCount int) {
 	c.hasDeviceCount, c.hasReturningDevices = true, c.hasReturningDevices || absentCount > 0
 	c.floor = max(float64(deviceCount), minRate)
 	if c.shortage == NoShortage {
-		c.rate = min(max(c.rate, initialRatePerDevice*float64(deviceCount)), c.ceiling)
+		c.rate = min(max(c.rate, c.floor), c.ceiling)
 	}
+}
+
+// AddResumeHandshakes counts the connections of the class Resume that wait, in Wait or for a thread. A negative count removes them.
+func (b *Budget) AddResumeHandshakes(count int) { b.resumeHandshakeCount.Add(int64(count)) }
+
+// countWaitingResumes includes the connections without a resume mark while devices are absent.
+func (b *Budget) countWaitingResumes() int {
+	return int(b.resumeHandshakeCount.Load()) + min(len(b.queues[Handshake].tasks), b.absentCount)
+}
+
+// computeResumeRate returns the rate at which resumeCount resumes end within lateResumeWait. The rest of MaxPace is left to the
+// writes that outrank them.
+func computeResumeRate(resumeCount int) float64 {
+	return float64(resumeCount*ResumePacketCount) / lateResumeWait.Seconds()
 }
 
 // AddUnansweredResumes counts the resumes that wait for the core. A negative count removes them.

@@ -67,12 +67,13 @@ func (g *Gateway) WaitForFrames() {
 
 // reserveThreadsUntilReady leaves key exchanges a quarter of the threads, so that loading and catching up, which take
 // many passes of the scheduler, do not wait for them. Afterwards an early resume is worth more than a short pass.
+// A node that follows another does neither, and takes its resumes meanwhile.
 func (g *Gateway) reserveThreadsUntilReady(ctx context.Context) {
 	for range cap(g.cpu.keyExchanges) * 3 / 4 {
 		g.cpu.keyExchanges.acquire()
 		defer g.cpu.keyExchanges.release()
 	}
-	for ctx.Err() == nil && g.options.CheckReady() != nil {
+	for ctx.Err() == nil && g.options.CheckReady() != nil && (g.options.IsFollowing == nil || !g.options.IsFollowing()) {
 		_ = g.options.Clock.Sleep(ctx, readinessInterval) // Its error ends the loop.
 	}
 }

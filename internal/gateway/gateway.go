@@ -50,6 +50,8 @@ type Options struct {
 	Nodes Nodes
 	// CheckReady answers /readyz, which shows its error to anyone.
 	CheckReady func() error
+	// IsFollowing, if set, reports whether another node leads.
+	IsFollowing func() bool
 	// LacksMembership reports whether a device is in no call. It fails if this node cannot know, which only a leader can.
 	LacksMembership func(ctx context.Context, userID, deviceID string) (bool, error)
 	// RefuseSupersededWrite returns writeepoch.ErrSuperseded only if no earlier process or leader has executed the write of ctx.

@@ -94,3 +94,15 @@ func TestMostThreadsAreReservedUntilTheServerIsReady(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowerReservesNoThread(t *testing.T) {
+	g := &Gateway{cpu: cpuQueues{keyExchanges: make(semaphore, 8)}, options: Options{
+		Clock: clock.NewRuntime(), CheckReady: func() error { return errStopping }, IsFollowing: func() bool { return true },
+	}}
+	synctest.Test(t, func(t *testing.T) {
+		go g.reserveThreadsUntilReady(t.Context())
+		if synctest.Wait(); len(g.cpu.keyExchanges) != 0 {
+			t.Errorf("%d threads are reserved, expected 0", len(g.cpu.keyExchanges))
+		}
+	})
+}

@@ -37,6 +37,7 @@ const (
 type Budget interface {
 	Wait(ctx context.Context, class budget.Class, cost int) error
 	Spend(packetCount int)
+	AddResumeHandshakes(count int)
 	IsCPUExhausted() bool
 	GetHeartbeatInterval(connectionCount int) time.Duration
 	ObserveWrite(account string, socket budget.Socket, now clock.Time)
@@ -109,7 +110,9 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 			l.metrics.markedConnections.Inc()
 		}
 		tcp.AllowEviction(socket, markedEvictionDelay, func() {})
+		l.options.Budget.AddResumeHandshakes(1)
 		err := l.waitForBudget(ctx, socket, budget.Resume, l.cpu.markedHandshakes)
+		l.options.Budget.AddResumeHandshakes(-1)
 		// After a restart, handshakes are the only writes whose losses can be seen.
 		if counted, hasCounters := socket.(budget.Socket); hasCounters && err == nil {
 			l.options.Budget.ObserveWrite(string(first.account[:]), counted, l.options.Clock.Now())

@@ -17,6 +17,7 @@ type fakeBudget func(ctx context.Context, class budget.Class) error
 
 func (b fakeBudget) Wait(ctx context.Context, class budget.Class, _ int) error { return b(ctx, class) }
 
+func (fakeBudget) AddResumeHandshakes(int)                        {}
 func (fakeBudget) GetHeartbeatInterval(int) time.Duration         { return time.Second }
 func (fakeBudget) IsCPUExhausted() bool                           { return false }
 func (fakeBudget) Spend(int)                                      {}

@@ -26,6 +26,7 @@ func (m *Machine) recordResume(member *membership, j *Join) {
 	if startedAt := m.recovery.GetGraceStartTime(); member.countedGraceStart != startedAt {
 		member.countedGraceStart = startedAt
 		if !isJoin && !j.isFromEdge() {
+			m.graceCounter.resumeCount++
 			m.addEffect(Resumed)
 		}
 	}

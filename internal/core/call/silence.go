@@ -18,6 +18,10 @@ const (
 	maxUsedGrace = 15 * time.Second
 	// graceCountInterval is how often the sums grow and are stored.
 	graceCountInterval = time.Second
+	// An interval with minStormResumeCount resumes, after which over maxStormAbsenceCount memberships are still absent, counts as
+	// a delay of the resumes. Most of those wait for their handshakes, and storing their sums would take the event loop for seconds.
+	minStormResumeCount  = int(graceCountInterval / limits.GracePerResume)
+	maxStormAbsenceCount = 1024
 )
 
 // graceCounter measures the grace that has yet to be added to the absent memberships.
@@ -25,6 +29,8 @@ type graceCounter struct {
 	// tickedAt is the last call of countGrace.
 	tickedAt clock.Time
 	elapsed  time.Duration
+	// resumeCount is the memberships that have resumed since the last interval.
+	resumeCount int
 }
 
 // countGrace runs at each tick.
@@ -33,7 +39,7 @@ func (m *Machine) countGrace() {
 	previous := max(counter.tickedAt, startedAt)
 	counter.tickedAt = m.now
 	if len(m.absences) == 0 {
-		counter.elapsed = 0
+		counter.elapsed, counter.resumeCount = 0, 0
 		return
 	}
 	if m.now.Sub(m.resumesDelayedAt) < graceCountInterval || m.now.Sub(startedAt) > limits.GracePeriod || m.now.Sub(previous) >= limits.StallThreshold {
@@ -43,14 +49,18 @@ func (m *Machine) countGrace() {
 	if counter.elapsed < graceCountInterval {
 		return
 	}
+	elapsed, isStorm := counter.elapsed, counter.resumeCount >= minStormResumeCount && m.CountAbsentMemberships() > maxStormAbsenceCount
+	counter.elapsed, counter.resumeCount = 0, 0
+	if isStorm {
+		return
+	}
 	for _, absences := range m.absences {
 		for member := range absences.members {
 			if member.keepAliveAt == 0 || m.now.Sub(member.keepAliveAt) >= limits.LeaseDelay {
-				m.setUsedGrace(member, member.usedGrace+counter.elapsed)
+				m.setUsedGrace(member, member.usedGrace+elapsed)
 			}
 		}
 	}
-	counter.elapsed = 0
 	m.expireSilentMemberships()
 }
 

@@ -18,6 +18,7 @@
 | [join-rate](join-rate.md) | Signing and reading beside the event loop |
 | [rejoin-rate](rejoin-rate.md) | The rejoins after an outage read nothing on the event loop |
 | [packet-budget-causes](packet-budget-causes.md) | The packet budget throttled for causes that it cannot relieve |
+| [return-of-a-large-server](return-of-a-large-server.md) | After a restart or an outage, the budget follows the returning devices |
 | [where-the-time-goes](where-the-time-goes.md) | The phases of a join in `peak`, beside their limit |
 | [loop-priority](loop-priority.md) | A busy event loop outranks the other threads |
 | [runs-on-many-machines](runs-on-many-machines.md) | Runs of the large server and large calls on many machines |

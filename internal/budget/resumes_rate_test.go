@@ -1,0 +1,94 @@
+package budget
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
+
+// Each device takes half of ResumePacketCount for its handshake, and half for a write that outranks the other handshakes.
+func TestResumesWaitUnderASecondWithoutAShortage(t *testing.T) {
+	const deviceCount = 9400
+	for _, class := range []Class{Resume, Handshake} {
+		for _, arrivalDuration := range []time.Duration{0, 750 * time.Millisecond, 3 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				b := New(Options{Clock: clock.NewRuntime()})
+				markedCount := 1
+				if class == Handshake {
+					b.SetDeviceCount(deviceCount, deviceCount)
+					markedCount = 0
+				}
+				go b.Run(t.Context())
+				waits := make([]time.Duration, deviceCount)
+				var devices sync.WaitGroup
+				for index := range waits {
+					time.Sleep(arrivalDuration / deviceCount)
+					devices.Go(func() {
+						startedAt := time.Now()
+						b.AddResumeHandshakes(markedCount)
+						_ = b.Wait(t.Context(), class, ResumePacketCount/2)
+						b.AddResumeHandshakes(-markedCount)
+						_ = b.Wait(t.Context(), Key, ResumePacketCount/2)
+						waits[index] = time.Since(startedAt)
+					})
+				}
+				devices.Wait()
+				for index, wait := range waits {
+					if wait > time.Second {
+						t.Fatalf("class %d, arrivals over %v: device %d waited %v, expected at most 1 s", class, arrivalDuration, index, wait)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestResumesRaiseTheRateAfterAnOutageButNotAfterACongestion(t *testing.T) {
+	const resumeCount = 6000
+	for name, test := range map[string]struct {
+		loss     measurement
+		isRaised bool
+	}{
+		"outage":          {measurement{lossShare: 1, spentRate: minRate / 2}, true},
+		"spent rate":      {measurement{lossShare: 0.2, spentRate: initialRate}, false},
+		"waiting resumes": {measurement{lossShare: 0.2, spentRate: minRate / 2, resumeCount: 1}, false},
+	} {
+		c := newController(0)
+		for range 20 {
+			c.observeMeasurement(test.loss)
+		}
+		if c.observeMeasurement(measurement{resumeCount: resumeCount}); (c.rate >= computeResumeRate(resumeCount)) != test.isRaised {
+			t.Errorf("%s: the rate is %.0f, expected isRaised %t", name, c.rate, test.isRaised)
+		}
+	}
+}
+
+func TestCPUBacklogLeavesTheRateThatWaitingHandshakesNeed(t *testing.T) {
+	const resumeCount = 6000
+	c := newController(0)
+	c.observeMeasurement(measurement{resumeCount: resumeCount})
+	for range 20 {
+		c.observeMeasurement(measurement{isBusy: true, spentRate: initialRate, resumeCount: resumeCount / 2})
+	}
+	if expected := computeResumeRate(resumeCount / 2); c.rate != expected {
+		t.Errorf("the rate is %.0f, expected %.0f", c.rate, expected)
+	}
+}
+
+func TestRateRecoversSoonAfterACongestionWhileResumesWait(t *testing.T) {
+	const resumeCount = 6000
+	c := newController(0)
+	for range 20 {
+		c.observeMeasurement(measurement{lossShare: 0.5, spentRate: c.rate, resumeCount: resumeCount})
+	}
+	loweredRate := c.rate
+	for range 20 {
+		c.observeMeasurement(measurement{spentRate: c.rate, resumeCount: resumeCount})
+	}
+	if loweredRate != resumeCount || c.rate < 4*loweredRate {
+		t.Errorf("the rate is %.0f after the losses and %.0f 2 s later, expected %d and at least four times that", loweredRate, c.rate, resumeCount)
+	}
+}
