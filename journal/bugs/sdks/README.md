@@ -62,4 +62,5 @@
 - [The page's waiting room stayed on a lost node](waiting-room-stays-on-a-lost-node.md)
 - [With LiveKit, an unmute opened another camera or microphone](livekit-unmute-changes-the-source.md)
 - [With LiveKit, a screen or the application's own track was sent after it was turned off](livekit-own-tracks-outlive-a-mute.md)
+- [After a mute in a reconnection, LiveKit listed a microphone that sent nothing](livekit-lists-a-withdrawn-track.md)
 - [A timeout in the token function ended TypeScript's retried requests](token-timeout-ends-retried-requests.md)

@@ -17,6 +17,11 @@ const reasonNotAllowed = 2;
 /** A track is "unpublished" for one microtask, until the cause is known. */
 type Phase = "publishing" | "published" | "unpublished";
 
+/** The private method that LiveKit calls for each publication. A full reconnection sets `isRepublish`. */
+interface Republisher {
+  publishOrRepublishTrack(...input: [track: LocalTrack, options: unknown, isRepublish?: boolean]): Promise<unknown>;
+}
+
 /**
  * Knows each local track from the start of its publication to its end. LiveKit's own list lacks a track while it
  * publishes it, also after a reconnection, and forgets it if that fails.
@@ -41,6 +46,7 @@ export class LocalTracks {
     const { localParticipant } = room;
     this.#publishTrack = localParticipant.publishTrack.bind(localParticipant);
     localParticipant.publishTrack = (track, options) => this.publishTrack(track, options);
+    this.#skipEndedRepublications(localParticipant as unknown as Republisher);
     localParticipant
       .on(ParticipantEvent.LocalSenderCreated, () => this.#followEngine())
       .on(ParticipantEvent.LocalTrackPublished, ({ track }) => {
@@ -142,9 +148,28 @@ export class LocalTracks {
     });
   }
 
-  /** A failure of the negotiation makes LiveKit reconnect. */
+  /** A full reconnection lists the tracks before it publishes them again, and would announce one that has ended since. */
+  #skipEndedRepublications(participant: Republisher): void {
+    const publish = participant.publishOrRepublishTrack.bind(participant);
+    participant.publishOrRepublishTrack = (...input) => {
+      const [track, , isRepublish] = input;
+      return isRepublish && this.#endedTracks.has(track) ? Promise.resolve() : publish(...input);
+    };
+  }
+
+  /**
+   * LiveKit's server starts a track's receiver when the DTLS handshake ends. If an offer withdraws the track at that
+   * moment, the server lists it until the next connection. So the track of a connecting transport stays until then.
+   */
   #unpublishTrack(track: LocalTrack): void {
-    if (this.#isPublished(track)) this.room.localParticipant.unpublishTrack(track).catch(() => undefined);
+    if (!this.#isPublished(track) || this.#statesByTrack.has(track)) return;
+    const transport = track.sender?.transport;
+    if (transport?.state === "new" || transport?.state === "connecting") {
+      transport.addEventListener("statechange", () => this.#unpublishTrack(track), { once: true });
+    } else {
+      // A failure of the negotiation makes LiveKit reconnect.
+      this.room.localParticipant.unpublishTrack(track).catch(() => undefined);
+    }
   }
 
   /** Runs before each publication, because a disconnection replaces the engine. */

@@ -26,6 +26,11 @@ prompt.resolve();
 let pendingRequestCount = 0;
 let hasHeldOffer = false;
 let heldMessages: (() => unknown)[] | undefined;
+/** While it is set, a new peer connection negotiates but does not connect. */
+let heldCandidates: (() => Promise<void>)[] | undefined;
+let publicationCount = 0;
+/** Counts the tracks that were withdrawn before the end of the DTLS handshake. The SFU may list those for ever. */
+let earlyWithdrawalCount = 0;
 
 const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
 navigator.mediaDevices.getUserMedia = async (constraints) => {
@@ -59,6 +64,24 @@ window.RTCPeerConnection = class extends RTCPeerConnection {
     super(configuration);
     connections.push(this);
   }
+
+  override addIceCandidate(candidate?: RTCIceCandidateInit | null): Promise<void> {
+    if (!heldCandidates) return super.addIceCandidate(candidate);
+    heldCandidates.push(() => super.addIceCandidate(candidate));
+    return Promise.resolve();
+  }
+
+  /** The SFU repeats its candidates in each later answer. */
+  override setRemoteDescription({ type, sdp = "" }: RTCSessionDescriptionInit): Promise<void> {
+    if (heldCandidates) sdp = sdp.replace(/^a=(end-of-)?candidate.*\r\n/gm, "");
+    return super.setRemoteDescription({ type, sdp });
+  }
+
+  override removeTrack(sender: RTCRtpSender): void {
+    const state = sender.transport?.state;
+    if (state === "new" || state === "connecting") earlyWithdrawalCount++;
+    super.removeTrack(sender);
+  }
 };
 
 function checkSenders(): void {
@@ -78,6 +101,7 @@ const device = {
       onError: () => undefined,
     });
     media.room.on(RoomEvent.TrackSubscribed, (track) => track.attach());
+    media.room.on(RoomEvent.LocalTrackPublished, () => publicationCount++);
     await media.waitConnected();
     return call.getMembershipId() ?? "";
   },
@@ -113,6 +137,18 @@ const device = {
     await unpublication;
     await device.selectAll(false, method);
     await reconnection;
+  },
+
+  /** Starts a full reconnection, whose peer connection does not connect until `releaseCandidates`. */
+  async reconnectWithoutCandidates(): Promise<void> {
+    heldCandidates = [];
+    await media.room.simulateScenario("full-reconnect");
+  },
+
+  async releaseCandidates(): Promise<void> {
+    const additions = heldCandidates ?? [];
+    heldCandidates = undefined;
+    await Promise.all(additions.map((add) => add()));
   },
 
   async hangUp(method: "leave" | "close" | "disconnect"): Promise<void> {
@@ -180,6 +216,8 @@ const device = {
     canPublish: media.room.localParticipant.permissions?.canPublish ?? false,
     pendingRequestCount,
     hasHeldOffer,
+    publicationCount,
+    earlyWithdrawalCount,
     capturedSources: captures.filter(isLive).map(getSource).sort(),
     violations: [...violations],
   }),

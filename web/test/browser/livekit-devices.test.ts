@@ -51,6 +51,8 @@ async function startCall(context: TestContext) {
       const status = await speaker.getStatus();
       assert.deepEqual(status.violations, []);
       return JSON.stringify(status) === JSON.stringify({ ...status, ...expected });
+    }).catch(async (error: unknown) => {
+      throw new Error(`${String(error)}\nthe status is ${JSON.stringify(await speaker.getStatus())}`);
     });
   const call = {
     page,
@@ -98,12 +100,29 @@ test("the SFU turns no device on", async (context) => {
 
 test("a device that is turned off during a reconnection stays off", async (context) => {
   const call = await startCall(context);
-  for (const method of ["setDevices", "setEnabled"] as const) {
+  for (const [index, method] of (["setDevices", "setEnabled"] as const).entries()) {
+    const publicationCount = 2 * (index + 1);
+    await call.waitForStatus({ publicationCount });
     await call.speaker.turnOffInReconnection(method);
     await call.waitUntilOff();
+    assert.equal((await call.speaker.getStatus()).publicationCount, publicationCount, "an ended track was published");
     await call.speaker.selectAll(true, method);
     await call.waitForMedia();
   }
+});
+
+test("a device that is turned off during the DTLS handshake stops at once, and is withdrawn after it", async (context) => {
+  const call = await startCall(context);
+  await call.speaker.reconnectWithoutCandidates();
+  await call.waitForStatus({ publicationCount: 4 });
+  await call.speaker.selectAll(false);
+  await call.waitForStatus({ roomState: "reconnecting", capturedSources: [] });
+  await call.speaker.releaseCandidates();
+  await call.waitForStatus({ roomState: "connected" });
+  await call.waitUntilOff();
+  assert.equal((await call.speaker.getStatus()).earlyWithdrawalCount, 0);
+  await call.speaker.selectAll(true);
+  await call.waitForMedia();
 });
 
 test("LiveKit does not redial while the call reconnects, since that could block the call's own dial", async (context) => {
