@@ -214,7 +214,7 @@ func New(options Options) (*Engine, error) {
 		Mirror: options.Mirror, GetPublishedRoom: options.GetPublishedRoom, CheckQuarantine: options.CheckQuarantine, KeepsVersion2: options.KeepsVersion2,
 		CheckResync: func(r *replication.Room) error { return e.resync.CheckRoom(r) },
 		Logger:      options.Logger, Metrics: rooms.Metrics{StoredEvents: options.Metrics.storedEvents, ShedJoins: options.Metrics.shedJoins, RefusedEvents: options.Metrics.refusedEvents},
-		Graphs: e.graphs, Recovery: e.recovery, Replication: e.replication, Outages: e.outages, Accounts: e.accounts, Erasures: e.erasures,
+		Graphs: e.graphs, Prefetcher: preload.NewPrefetcher(options.Store, e.graphs, active), Recovery: e.recovery, Replication: e.replication, Outages: e.outages, Accounts: e.accounts, Erasures: e.erasures,
 	}, call.Options{
 		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases, LeaseReplica: options.LeaseReplica,
 		PendingRemovals: pendingRemovals, IsProbed: e.isProbed,

@@ -49,6 +49,18 @@ type prefetchedPart struct {
 	pins   []joinPin
 	reads  sync.WaitGroup
 	isLast bool
+	// releaseRooms is set after reads too.
+	releaseRooms func()
+}
+
+// readFacts must not run in an iteration.
+func (p *prefetchedPart) readFacts(e *Engine) {
+	roomIDs := make([]string, len(p.pins))
+	for index, join := range p.pins {
+		roomIDs[index] = join.message.RoomId
+	}
+	p.releaseRooms = e.rooms.Prefetcher.PrefetchRooms(roomIDs)
+	e.pinJoins(p.pins)
 }
 
 // findKeys returns nil for a message that was not prefetched.
@@ -71,15 +83,16 @@ func (p *joinPrefetcher) prefetchParts(e *Engine, inputs []*pb.SessionInput) ite
 			}
 			for len(inputs) > 0 && len(started) <= prefetchConcurrency {
 				next := p.takePart(e, &inputs)
-				next.reads.Go(func() { e.pinJoins(next.pins) })
+				next.reads.Go(func() { next.readFacts(e) })
 				started = append(started, next)
 			}
 			if isFirst {
-				e.pinJoins(started[0].pins) // A single join wakes no goroutine.
+				started[0].readFacts(e) // A single join wakes no goroutine.
 			}
 			if started[0].reads.Wait(); !yield(started[0]) {
 				return
 			}
+			started[0].releaseRooms()
 			started = started[1:]
 		}
 	}

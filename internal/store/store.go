@@ -73,6 +73,7 @@ type Store struct {
 	overlay  *Overlay
 	watch    atomic.Pointer[RoomWatch]
 	rowCache atomic.Pointer[RowCache]
+	guards   roomGuards
 	// iterators is nil outside a RoomReader.
 	iterators map[byte]*rowIterator
 
@@ -214,11 +215,12 @@ func (b *Batch) insertRows(s *Store) error {
 		return err
 	}
 	writePurgeScope(b)
+	// Pebble takes the content out of a large batch, and then no longer changes it.
+	encoded := b.batch.Repr()
+	defer s.guards.recordBatch(encoded)
 	if s.overlay != nil {
 		return s.runWrite(func() error { return s.overlay.addBatch(b.batch) })
 	}
-	// Pebble takes the content out of a large batch, and then no longer changes it.
-	encoded := b.batch.Repr()
 	if s.options.BeforeApply != nil {
 		s.options.BeforeApply(len(encoded), int(b.batch.Count()))
 	}

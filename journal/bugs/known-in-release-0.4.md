@@ -43,7 +43,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K35 | A lock dates departures by a wall clock | [Open, with a test](../../test/known-issues/lock-trusts-a-wall-clock) | |
 | K36 | Wall clocks decide floors | [Open, no test](../decisions/roster/ended-rights.md) | [Fixed](moderation/servers-disagree-on-a-timed-floor.md) for a floor's length. Stamps still order concurrent grants |
 | K37 | A long adoption delays a lease | [Fixed](nodes/long-adoption-delays-a-lease.md) | |
-| K38 | `max_devices_per_user` is exceeded while an index is built | [Open, no test](../decisions/failures/remaining-answers.md) | |
+| K38 | `max_devices_per_user` is exceeded while an index is built | [Fixed](nodes/device-limit-during-a-migration.md) | |
 | K39 | A revoked invitation stays listed | [Fixed](moderation/ended-invite-stays-listed.md) | |
 | K40 | A guest's ban is not listed | [Fixed](moderation/event-stream-omits-restrictions.md) | |
 | K41 | A kick of a misspelt ID succeeds | [Open, no test](../decisions/checking/town-hall-trial.md) | Its case beside 0.3 is fixed |

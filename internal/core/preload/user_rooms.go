@@ -1,11 +1,16 @@
 package preload
 
 import (
+	"cmp"
+	"errors"
 	"sync"
 	"sync/atomic"
 
 	"github.com/rollcall/rollcall/internal/store"
 )
+
+// ErrIncompleteIndex means that the user index may lack rooms.
+var ErrIncompleteIndex = errors.New("the user index is incomplete")
 
 // UserRoomCache caches reads of the store's user index. Its zero value is disabled. It is safe for concurrent use.
 type UserRoomCache struct {
@@ -23,7 +28,7 @@ func (c *UserRoomCache) Disable() { c.hashesByUser.Store(nil) }
 func (c *UserRoomCache) IsEnabled() bool { return c.hashesByUser.Load() != nil }
 
 // ListRooms returns at least the rooms that had an event of userID at the call of Enable. It returns none while the cache is
-// disabled or the index is incomplete.
+// disabled, and fails with ErrIncompleteIndex during the migration that builds the index.
 func (c *UserRoomCache) ListRooms(source *store.Store, userID string) (hashes []store.RoomHash, _ error) {
 	cache := c.hashesByUser.Load()
 	if cache == nil {
@@ -34,7 +39,7 @@ func (c *UserRoomCache) ListRooms(source *store.Store, userID string) (hashes []
 	}
 	index, err := store.OpenUserIndex(source, store.HashUserID(userID))
 	if err != nil || !index.IsComplete() {
-		return nil, err
+		return nil, cmp.Or(err, ErrIncompleteIndex)
 	}
 	hash, err := index.FindNextRoom(nil)
 	for ; hash != nil; hash, err = index.FindNextRoom(hash[:]) {

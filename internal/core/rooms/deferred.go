@@ -25,6 +25,8 @@ type DeferredRooms struct {
 	unregistered map[store.RoomHash]*preload.Room
 	// roomsByUser is enabled unless unregistered is empty. Nothing writes to those rooms, so its results stay valid for them.
 	roomsByUser preload.UserRoomCache
+	// scannedRoomsByUser is nil, or replaces it while the store's user index is incomplete.
+	scannedRoomsByUser map[string][]store.RoomHash
 	// hasUnpublishedRoom is set from an adoption until the next finalisation.
 	hasUnpublishedRoom bool
 	// awaitedRoomIDs has the rooms whose queues the next finalisation resumes.

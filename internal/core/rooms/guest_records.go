@@ -110,7 +110,6 @@ func (g *GuestRecords) EraseDecisions(erasure *pb.Erasure) {
 // replayRecord must follow the replay of the record's erasures.
 func (g *GuestRecords) replayRecord(record *pb.LogRecord) {
 	for _, link := range record.GuestLinks {
-		g.table.Deferred.Adopt(link.RoomId)
 		stored := g.FindLink(link.RoomId, link.LinkId)
 		if stored != nil {
 			link.MinUseCount = max(link.MinUseCount, stored.MinUseCount)

@@ -19,10 +19,7 @@ func (t *Table) FindRoom(roomID string) (*Room, error) {
 	if t.Loads[roomID] {
 		return nil, NewBusyError(roomID)
 	}
-	t.ApplyWrites()
-	reader := t.Store.NewRoomReader()
-	defer reader.Close()
-	control, stored, err := t.Graphs.LoadInline(reader, roomID)
+	control, stored, err := loadInline(t, roomID)
 	if errors.Is(err, graph.ErrNeedsJob) {
 		t.StartLoad(roomID, false)
 		return nil, NewBusyError(roomID)
@@ -39,6 +36,17 @@ func (t *Table) FindRoom(roomID string) (*Room, error) {
 	return loaded, nil
 }
 
+// loadInline is graph.Pool.LoadInline, with every write so far.
+func loadInline(t *Table, roomID string) (*graph.Graph, store.Room, error) {
+	t.ApplyWrites()
+	if control, stored := t.Prefetcher.Take(roomID); control != nil {
+		return control, stored, nil
+	}
+	reader := t.Store.NewRoomReader()
+	defer reader.Close()
+	return t.Graphs.LoadInline(reader, roomID)
+}
+
 // EnsureRoom is FindRoom, but adds an empty room for an unknown ID.
 func (t *Table) EnsureRoom(roomID string) (*Room, error) {
 	found, err := t.FindRoom(roomID)
@@ -51,6 +59,7 @@ func (t *Table) EnsureRoom(roomID string) (*Room, error) {
 // StartLoad loads a room in the background. isPartOfStart is set if the room was active when the previous run ended.
 func (t *Table) StartLoad(roomID string, isPartOfStart bool) {
 	t.Loads[roomID] = true
+	t.Prefetcher.SetActive(roomID, true)
 	t.Calls.BeginLoad(roomID)
 	t.Graphs.StartLoad(roomID, func(control *graph.Graph, stored store.Room) {
 		t.finishLoad(t.AddRoom(roomID, stored, control), isPartOfStart)

@@ -58,6 +58,7 @@ type Options struct {
 	Logger        *slog.Logger
 	Metrics       Metrics
 	Graphs        *graph.Pool
+	Prefetcher    *preload.Prefetcher
 	Recovery      *recovery.Machine
 	Replication   *replication.Machine
 	Outages       *roomsync.Outages
@@ -152,6 +153,7 @@ func (r *Room) runTimers() bool {
 
 // AddRoom registers a room that was loaded or is new.
 func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) *Room {
+	t.Prefetcher.SetActive(roomID, true)
 	return t.addRoom(roomID, stored, control, nil)
 }
 
@@ -217,6 +219,7 @@ func (t *Table) UnloadRoom(r *Room) {
 	IsCreated := r.IsCreated()
 	hasCharges := r.Control.Close()
 	delete(t.Loaded, r.ID)
+	t.Prefetcher.SetActive(r.ID, false)
 	delete(t.timedRooms, r)
 	// A room with charges is loaded at the next start, which restores them.
 	if IsCreated && !hasCharges {

@@ -59,3 +59,4 @@
 - [`node remove` said that a stopped node was running](stopped-node-counts-as-running.md)
 - [While nothing committed, the live devices of a restarted node were hidden as silent](restarted-node-hides-live-devices.md)
 - [A silent device stayed listed during a long adoption](long-adoption-delays-a-lease.md)
+- [A user exceeded `max_devices_per_user` while the user index was built](device-limit-during-a-migration.md)
