@@ -14,8 +14,11 @@ func (d *Device) RecordConnect(now time.Duration) {
 }
 
 // RecordSnapshot records that the home server answered a join or a resume with the roster.
-func (d *Device) RecordSnapshot() {
-	d.updateMembership(func(_ *Call, m *membership) { m.acceptedAt = max(m.acceptedAt, d.connectedAt) })
+func (d *Device) RecordSnapshot(now time.Duration) {
+	d.updateMembership(func(_ *Call, m *membership) {
+		m.acceptedAt = max(m.acceptedAt, d.connectedAt)
+		d.measureReattachment(m, now)
+	})
 }
 
 // RecordDisconnect records that the SDK lost its connection. Unless the scenario caused that, the device

@@ -42,8 +42,8 @@ type Device struct {
 	scheduledAt time.Duration
 	// startedAt is when it began to connect, or never.
 	startedAt time.Duration
-	// receiptAt is the time of its last receipt of a join or a resume. It is never until a scheduled join has one.
-	receiptAt time.Duration
+	// answeredAt is when its last join or resume was answered with a roster. It is never until a scheduled join has one.
+	answeredAt time.Duration
 	// unrejoined is the last membership for which a missing rejoin was reported.
 	unrejoined *membership
 
@@ -64,7 +64,7 @@ func (c *Call) AddDevice(userID, deviceID string, homeServer int) *Device {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	d := c.deviceSlab.allocate()
-	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, startedAt: never, droppedAt: never, receiptAt: never}
+	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, startedAt: never, droppedAt: never, answeredAt: never}
 	for _, unset := range []*atomicTime{&d.attachedAt, &d.detachedAt, &d.interruptedAt, &d.resumedAt, &d.nodeLostAt} {
 		unset.store(always)
 	}
@@ -198,7 +198,7 @@ func (d *Device) RecordJoinRequest(now time.Duration, id MembershipID, isSender 
 		m := newMembership(d, len(c.listMemberships()), id, isSender, now)
 		if d.scheduledAt != never {
 			m.join.Store(newJoinProgress(d.scheduledAt, c.listMembers()))
-			d.scheduledAt, d.receiptAt = never, never
+			d.scheduledAt, d.answeredAt = never, never
 		}
 		// The SDK can send a join before a hang-up that was requested just now has reached it.
 		if d.isLeaving {
@@ -235,7 +235,6 @@ func (d *Device) updateMembership(update func(*Call, *membership)) {
 // RecordJoinReceipt records the acknowledgement of the join, or of a resume.
 func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
-		d.measureReattachment(now)
 		m.joinAcknowledgedAt.storeMin(now)
 		if m.admittedAt.load() == never {
 			c.admitJoin(m, m.lastRequestedAt)

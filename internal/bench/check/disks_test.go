@@ -41,7 +41,7 @@ func TestMembershipThatSurvivesALongWipeIsProtectedAgain(t *testing.T) {
 	resumeAndExpire := func(h *history, seconds float64) {
 		h.advanceTo(41)
 		h.bob.RecordConnect(h.now)
-		h.bob.RecordSnapshot()
+		h.bob.RecordSnapshot(h.now)
 		h.restoreStream(1)
 		h.advanceTo(seconds)
 		h.expireLease(h.bob)

@@ -169,16 +169,16 @@ func (c *Call) addSample(kind latencyKind, start, end, now time.Duration) {
 	c.addLatency(kind, start, min(end, now)-start)
 }
 
-// measureReattachment takes the receipt of a join or a resume at now. It needs Call.mutex.
-func (d *Device) measureReattachment(now time.Duration) {
-	c, previousReceiptAt := d.call, d.receiptAt
-	d.receiptAt = now
-	if previousReceiptAt == never {
-		return
+// measureReattachment takes a roster of m at now. It needs Call.mutex.
+func (d *Device) measureReattachment(m *membership, now time.Duration) {
+	c, previousAnswerAt := d.call, d.answeredAt
+	d.answeredAt = now
+	if previousAnswerAt >= max(d.connectedAt, m.requestedAt) {
+		return // The roster is the first of a scheduled join, or repeats one on the same connection.
 	}
 	c.report.Seconds.getSecond(now).ReattachmentCount++
 	reachable, isReachable := c.timeline.servers[d.home].reachable.findInterval(now)
-	if isReachable && previousReceiptAt < reachable.start && c.isMeasured(reachable.start) {
+	if isReachable && previousAnswerAt < reachable.start && c.isMeasured(reachable.start) {
 		c.report.OutageEndToReattachment.Add(now - reachable.start)
 	}
 }

@@ -267,11 +267,14 @@ func TestLockoutCountsNoTimeWithoutFrames(t *testing.T) {
 func TestOutageEndToReattachment(t *testing.T) {
 	h := newMeasuredHistory(t, newFault(Kill, 30, 33, 0))
 	dave := h.join("dave", 0)
+	dave.RecordSnapshot(h.now)
 	for _, at := range []float64{35.5, 40.2} { // Only the first resume follows the outage.
 		h.advanceTo(at)
-		dave.RecordJoinReceipt(h.now, h.newReceipt())
+		dave.RecordDisconnect(h.now)
+		dave.RecordConnect(h.now)
+		dave.RecordSnapshot(h.now)
 	}
-	h.join("erin", 0) // A scheduled join is no reattachment.
+	h.join("erin", 0).RecordSnapshot(h.now) // A scheduled join is no reattachment.
 
 	report := h.finish()
 	expectSamples(t, "OutageEndToReattachment", report.OutageEndToReattachment, 1, 2.5)

@@ -10,7 +10,7 @@ type Second struct {
 	OfferedJoinCount   int64 `json:"offered,omitempty"`
 	CompletedJoinCount int64 `json:"completed,omitempty"`
 	ViolationCount     int64 `json:"violations,omitempty"`
-	// ReattachmentCount counts the receipts of resumes and automatic rejoins.
+	// ReattachmentCount counts the resumes and automatic rejoins that got their rosters.
 	ReattachmentCount int64 `json:"reattachments,omitempty"`
 	// JoinToDecrypt has the joins that were scheduled in this second, whenever they completed.
 	JoinToDecrypt Histogram `json:"join_to_decrypt"`

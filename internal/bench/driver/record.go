@@ -207,7 +207,7 @@ func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 	case recordJoinRefusal:
 		device.RecordJoinRefusal(r.at)
 	case recordSnapshot:
-		device.RecordSnapshot()
+		device.RecordSnapshot(r.at)
 		c.updateUser(r.subject, func(user *userState) { user.hasJoined = true })
 	case recordLeaveRequest:
 		device.RecordLeaveRequest(r.at)
