@@ -9,7 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
-// The members fill several groups and end in a partial one. Keys of low order occur in every lane of package x25519.
+// The members fill several groups and end in a partial one. Some have keys of low order.
 func TestConcurrentAgreementsMatchTheStandardLibrary(t *testing.T) {
 	ring := newLobbyRing()
 	ring.options.RunBatch = func(count int, run func(index int)) {

@@ -3,16 +3,16 @@ package keyring
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/kdf"
 	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/sframe"
-	"github.com/rollcall/rollcall/internal/x25519"
 )
 
 const (
@@ -71,17 +71,19 @@ func ratchetSecret(secret [32]byte, stepCount int) [32]byte {
 }
 
 // ComputePublicKey returns the X25519 public key of privateKey.
-func ComputePublicKey(privateKey [32]byte) [32]byte { return x25519.ComputePublicKey(&privateKey) }
+func ComputePublicKey(privateKey [32]byte) (publicKey [32]byte) {
+	x25519.KeyGen((*x25519.Key)(&publicKey), (*x25519.Key)(&privateKey))
+	return publicKey
+}
 
-// agreeKeys calls use with the HKDF extraction of each X25519 agreement, except for the public keys of low order. It overwrites publicKeys.
-func agreeKeys(privateKey *[32]byte, publicKeys [][32]byte, use func(index int, secret kdf.Key)) {
-	x25519.ComputeSharedSecrets(privateKey, publicKeys)
-	for index := range publicKeys {
-		if shared := publicKeys[index][:]; subtle.ConstantTimeCompare(shared, make([]byte, 32)) == 0 {
-			use(index, kdf.Extract(shared))
-		}
+// agreeKey returns the HKDF extraction of an X25519 agreement. isValid is false if publicKey has low order.
+func agreeKey(privateKey, publicKey *[32]byte) (secret kdf.Key, isValid bool) {
+	var shared x25519.Key
+	defer clear(shared[:])
+	if !x25519.Shared(&shared, (*x25519.Key)(privateKey), (*x25519.Key)(publicKey)) {
+		return secret, false
 	}
-	clear(publicKeys)
+	return kdf.Extract(shared[:]), true
 }
 
 // aesKey encrypts media keys: in one direction between two memberships, or for one bucket.
@@ -108,11 +110,13 @@ func (r *Ring) queueAgreement(queue []*member, peer *member) []*member {
 
 func (r *Ring) runAgreements(queue []*member) {
 	r.runInGroups(queue, func(group []*member) {
-		publicKeys := make([][32]byte, len(group))
-		for index, peer := range group {
-			publicKeys[index], peer.agreement = peer.PublicKey, agreementFailed
+		for _, peer := range group {
+			if secret, isValid := agreeKey(&r.options.PrivateKey, &peer.PublicKey); isValid {
+				peer.deriveKeys(&r.options, &secret)
+			} else {
+				peer.agreement = agreementFailed
+			}
 		}
-		agreeKeys(&r.options.PrivateKey, publicKeys, func(index int, secret kdf.Key) { group[index].deriveKeys(&r.options, &secret) })
 	})
 }
 

@@ -1,8 +1,6 @@
 package keyring
 
 import (
-	"slices"
-
 	"github.com/rollcall/rollcall/internal/kdf"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
@@ -15,7 +13,11 @@ type SharedSecrets map[[32]byte]kdf.Key
 // ComputeSharedSecrets omits the public keys of low order.
 func ComputeSharedSecrets(privateKey *[32]byte, publicKeys [][32]byte) SharedSecrets {
 	secrets := make(SharedSecrets, len(publicKeys))
-	agreeKeys(privateKey, slices.Clone(publicKeys), func(index int, secret kdf.Key) { secrets[publicKeys[index]] = secret })
+	for _, publicKey := range publicKeys {
+		if secret, isValid := agreeKey(privateKey, &publicKey); isValid {
+			secrets[publicKey] = secret
+		}
+	}
 	return secrets
 }
 

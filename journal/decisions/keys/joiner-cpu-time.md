@@ -15,7 +15,7 @@ So from about 1,300 members on the own key was last, and it was last in the slow
 
 ## Changes
 
-1. **Eight agreements at once** (`internal/x25519`). All lanes share the private key, so one ladder serves them. The assembly has four field operations for AVX-512 IFMA, and the ladder is Go.
+1. **Eight agreements at once** ([since deleted](#the-assembly-is-deleted)). All lanes share the private key, so one ladder serves them. The assembly has four field operations for AVX-512 IFMA, and the ladder is Go.
    Other processors, and a single agreement, use circl as before. The tests compare with `crypto/ecdh`, and check each operation at the bounds of its limbs.
 2. **All threads** run the agreements, instead of four.
 3. **A late first key gets a round of its own.** From two round intervals after its entry, it is the last part of the join. It uses at most half of the burst that entries have.
@@ -42,3 +42,15 @@ Changes 2 and 3 were not measured apart.
 ## What stands in the way
 
 With free CPU time, meetings take 47 ms at p50 and 52 at p99, and a cold start of 100 servers with 1,700 phones takes 385 and 461 ms. The rest of the measured tail is waiting for a core, on the devices' machines as much as on the servers.
+
+## The assembly is deleted
+
+It was 330 lines of our own cryptography, for the Go SDK on processors with AVX-512 IFMA, and it made the load generator faster than any phone or browser. It stays only if it shortens a figure that users wait for.
+
+| Method, three runs in turns | With it | Without |
+| --- | --- | --- |
+| `BenchmarkJoin`: 2,000 members on one thread of a busy EPYC with IFMA, ms | 18, 15, 15 | 63, 59, 61 |
+| `join-storm` on an idle EPYC of 32 cores **without** IFMA: join to decrypt, p99 ms | 162, 129, 130 | 129, 128, 129 |
+
+The second row ran circl on both sides: neither of the two idle machines that I could get had the instructions, so it does not time the assembly. It does show that the hall's p99 without it is within 4 ms of its floor of 125 ms,
+which a server's first join sets. No faster agreement can gain more than that. The cost is 45 ms of CPU time for a Go joiner of 2,000, spread over its threads. Commit e3f2e4f2 has the code.
