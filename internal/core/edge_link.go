@@ -17,8 +17,14 @@ type EdgeLink struct {
 	send   func(*pb.CoreBatch)
 	edge   *call.Edge
 	joins  joinPrefetcher
-	// takeKeepAlives is nil, or the argument of SetKeepAliveSource.
-	takeKeepAlives atomic.Pointer[func() *pb.EdgeBatch]
+	// feedback is nil, or the argument of SetFeedback.
+	feedback     atomic.Pointer[edgeFeedback]
+	handledCount atomic.Uint64
+}
+
+type edgeFeedback struct {
+	takeKeepAlives      func() *pb.EdgeBatch
+	acknowledgeRequests func(handledCount uint64)
 }
 
 // AttachEdge starts the streams to an edge. digests may be nil. send must not block or change the batch, and must be safe for concurrent use.
@@ -47,9 +53,12 @@ func (l *EdgeLink) Close() {
 	})
 }
 
-// SetKeepAliveSource lets keep-alives pass the requests of a long batch (P6). ApplyBatch calls take, which removes and returns those
-// that wait for the next batch, or nil. Their times must be on the batches' clock.
-func (l *EdgeLink) SetKeepAliveSource(take func() *pb.EdgeBatch) { l.takeKeepAlives.Store(&take) }
+// SetFeedback must precede the first batch, and neither function may block. ApplyBatch calls takeKeepAlives, which removes and
+// returns those that wait for the next batch, or nil, so that they pass the requests of a long batch (P6). Their times must be on
+// the batches' clock. It calls acknowledgeRequests after each task, with the number of requests that it has handled in all.
+func (l *EdgeLink) SetFeedback(takeKeepAlives func() *pb.EdgeBatch, acknowledgeRequests func(handledCount uint64)) {
+	l.feedback.Store(&edgeFeedback{takeKeepAlives, acknowledgeRequests})
+}
 
 // ApplyBatch applies the edge's next batch, and takes ownership of it. convertTime returns a lower bound, on the
 // engine's clock, of a time on the edge's. It fails if the engine has stopped or the batch is malformed.
@@ -69,7 +78,6 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 				if index == 0 && taskCount > 1 {
 					l.applyWaitingKeepAlives(batch, convertTime)
 				}
-				e.calls.ObserveInputDelay(l.edge, convertTime(clock.Time(batch.CreatedAtUs)))
 				if index += start; index < len(chunk) {
 					l.handleInput(chunk[index], convertTime(clock.Time(chunk[index].WrittenAtUs)), part)
 					return nil
@@ -82,6 +90,7 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 			if err != nil {
 				return err
 			}
+			l.acknowledgeRequests(chunk[start:min(start+runCount, len(chunk))])
 			start += runCount
 		}
 		releasePins(decided)
@@ -94,8 +103,21 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 func (l *EdgeLink) applyWaitingKeepAlives(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) {
 	l.edge.ApplyKeepAlives(l.engine.calls, batch, convertTime)
 	batch.KeepAliveSessions, batch.KeepAliveTimesUs, batch.DormantKeepAlives = nil, nil, nil
-	if take := l.takeKeepAlives.Load(); take != nil {
-		l.edge.ApplyKeepAlives(l.engine.calls, (*take)(), convertTime)
+	if feedback := l.feedback.Load(); feedback != nil {
+		l.edge.ApplyKeepAlives(l.engine.calls, feedback.takeKeepAlives(), convertTime)
+	}
+}
+
+// acknowledgeRequests opens the edge's window. A join that waits for its room or for a commit occupies no part of that.
+func (l *EdgeLink) acknowledgeRequests(handled []*pb.SessionInput) {
+	var requestCount uint64
+	for _, input := range handled {
+		if input.GetRequest() != nil {
+			requestCount++
+		}
+	}
+	if feedback := l.feedback.Load(); feedback != nil && requestCount > 0 {
+		feedback.acknowledgeRequests(l.handledCount.Add(requestCount))
 	}
 }
 

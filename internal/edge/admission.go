@@ -48,7 +48,8 @@ type overloadState struct {
 	// pace and redialInterval are of type time.Duration, for the devices' frames.
 	pace, redialInterval atomic.Int64
 	isOverloaded         atomic.Bool
-	hasWaitingHandshakes atomic.Bool
+	// hasLateResumes is set while handshakes or resumes wait at this edge.
+	hasLateResumes atomic.Bool
 	// overloadedAt and retryAt are of type clock.Time: the last sign of overload, and the last retry that was suggested.
 	overloadedAt, retryAt atomic.Int64
 }
@@ -156,18 +157,28 @@ func (e *Edge) checkOverload() {
 	state.pace.Store(int64(status.Pace))
 	state.redialInterval.Store(int64(computeRedialInterval(status)))
 	e.keys.SetPace(status.Pace)
-	state.hasWaitingHandshakes.Store(status.HasLateHandshakes)
-	if link := e.link.Load(); link != nil && status.HasLateHandshakes {
+	var requestWait, resumeWait time.Duration
+	link := e.link.Load()
+	if link != nil {
+		requestWait, resumeWait = link.checkBacklog(now)
+	}
+	hasLateResumes := status.HasLateHandshakes || resumeWait >= overloadCheckInterval
+	state.hasLateResumes.Store(hasLateResumes)
+	if link != nil && hasLateResumes {
 		link.scheduleBatch()
 	}
-	if status.Pace >= overloadPace || status.IsCPUExhausted {
+	shortage := e.getShortage()
+	if requestWait >= overloadRequestWait {
+		shortage = budget.CoreShortage
+	}
+	if status.Pace >= overloadPace || status.IsCPUExhausted || requestWait >= overloadRequestWait {
 		state.overloadedAt.Store(int64(now))
 	}
 	isOverloaded := now.Sub(clock.Time(state.overloadedAt.Load())) < overloadLinger
 	switch wasOverloaded := state.isOverloaded.Swap(isOverloaded); {
 	case isOverloaded && !wasOverloaded:
 		e.options.Logger.Warn("overloaded: new joins wait, and running calls are served first",
-			"shortage", e.getShortage(), "packets_per_second", int(status.Rate), "pace", status.Pace, "waiting_joins", status.WaitingJoinCount)
+			"shortage", shortage, "packets_per_second", int(status.Rate), "pace", status.Pace, "waiting_joins", status.WaitingJoinCount)
 	case wasOverloaded && !isOverloaded:
 		e.options.Logger.Info("no longer overloaded", "packets_per_second", int(status.Rate))
 	}

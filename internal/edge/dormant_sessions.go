@@ -131,9 +131,7 @@ func (s *session) sendKeepAlive(writtenAt clock.Time) {
 	if link := s.edge.link.Load(); s.isDormantOn(link) {
 		link.mutex.Lock()
 		defer link.mutex.Unlock()
-		batch := link.ensureBatch()
-		batch.DormantKeepAlives = append(batch.DormantKeepAlives, &pb.Lease{MembershipId: s.outbox.id[:], KeepAliveAtUs: int64(writtenAt)})
-		link.startTimer()
+		link.addNamedKeepAlive(&s.outbox.id, writtenAt)
 	} else if link := s.ensureLink(); link != nil {
 		link.sendKeepAlive(s.number, writtenAt)
 	}

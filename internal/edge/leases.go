@@ -84,9 +84,13 @@ func (l *replicatedLease) getKeepAliveTime(includesReceived bool) int64 {
 // recordKeepAlive records writtenAt in the lease of the membership that s has or is resuming. The ID includes the
 // authenticated user and device, so a resume can name no other lease. The caller must hold s.mutex.
 func (s *session) recordKeepAlive(writtenAt clock.Time) {
-	if join := s.join.GetJoin(); s.isResuming && len(join.PublicKey) == event.PublicKeySize && event.ValidateRoomID(join.RoomId) == nil {
-		s.edge.leases.recordResumeKeepAlive(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey), writtenAt)
-	} else if own := s.outbox; own != nil {
+	if s.isResuming {
+		if id, isValid := computeJoinID(s.device, s.join.GetJoin()); isValid {
+			s.edge.leases.recordResumeKeepAlive(id, writtenAt)
+			return
+		}
+	}
+	if own := s.outbox; own != nil {
 		own.room.mutex.Lock()
 		defer own.room.mutex.Unlock()
 		own.lease.recordLocalKeepAlive(writtenAt)

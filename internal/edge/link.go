@@ -5,21 +5,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	// keepAliveBatchDelay is the longest that a keep-alive waits for others before the core is told of it.
-	keepAliveBatchDelay = 100 * time.Millisecond
-	// maxInputCount is the queued inputs above which the readers of further requests wait.
-	maxInputCount = 4096
-)
+// keepAliveBatchDelay is the longest that a keep-alive waits for others before the core is told of it.
+const keepAliveBatchDelay = 100 * time.Millisecond
 
 // Core is the edge's view of one run of the core.
 type Core struct {
 	// SendBatch is called by one goroutine at a time. It may block, and takes ownership of the batch.
 	SendBatch func(*pb.EdgeBatch)
+	// AcknowledgesRequests is set if Link.AcknowledgeRequests will be called. A leader of release 0.4 sheds its own backlog instead.
+	AcknowledgesRequests bool
 }
 
 // Link is the pair of streams between the edge and one run of the core. It is safe for concurrent use.
@@ -35,18 +34,21 @@ type Link struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// batch collects the inputs for the core, and is nil while there are none. taken is signalled when the sender
-	// goroutine takes it.
-	batch *pb.EdgeBatch
-	taken sync.Cond
+	// batch collects the inputs for the core, and is nil while there are none.
+	batch  *pb.EdgeBatch
+	window requestWindow
+	queue  requestQueue
+	drain  drainRate
+	// dequeued is signalled when requests may have left queue, and when the link closes.
+	dequeued sync.Cond
 	// isDue makes the sender take batch, and implies isSending.
 	isDue, isSending, isTimerRunning bool
 }
 
 // Connect starts a link to core, and resumes there the memberships of the connected devices. The previous link must be closed.
 func (e *Edge) Connect(core Core) *Link {
-	link := &Link{edge: e, core: core}
-	link.taken.L = &link.mutex
+	link := &Link{edge: e, core: core, window: newRequestWindow(!core.AcknowledgesRequests)}
+	link.dequeued.L = &link.mutex
 	link.takeover = takeover{link: link, hasRecentLeases: e.options.HasOtherEdges && e.GetLeaseReplicaAge() < maxDormantLeaseAge}
 	link.dormant.link = link
 	link.dormant.isAllowed.Store(link.takeover.hasRecentLeases)
@@ -66,24 +68,29 @@ func (l *Link) Close(cause error) {
 	l.applyMutex.Lock()
 	defer l.applyMutex.Unlock()
 	if l.edge.link.CompareAndSwap(l, nil) {
+		l.mutex.Lock()
+		l.dequeued.Broadcast()
+		l.mutex.Unlock()
 		for _, open := range l.edge.listSessions() {
 			open.failRequests(cause)
 		}
 	}
 }
 
-// sendInput queues input without blocking.
-func (l *Link) sendInput(input *pb.SessionInput) {
+// sendOpen precedes the session's other inputs. A request nearly always follows it, so it waits for that or for the timer.
+func (l *Link) sendOpen(session uint64, device *pb.SessionOpen) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	batch := l.ensureBatch()
+	batch.Inputs = append(batch.Inputs, &pb.SessionInput{Session: session, Body: &pb.SessionInput_Open{Open: device}})
+	l.startTimer()
+}
+
+// addInput has input sent at once. It needs l.mutex.
+func (l *Link) addInput(input *pb.SessionInput) {
+	batch := l.ensureBatch()
 	batch.Inputs = append(batch.Inputs, input)
-	// An Open is nearly always followed by a request, so it waits for that or for the timer.
-	if input.GetOpen() == nil {
-		l.startSender()
-	} else {
-		l.startTimer()
-	}
+	l.startSender()
 }
 
 func (l *Link) sendKeepAlive(session uint64, writtenAt clock.Time) {
@@ -91,6 +98,17 @@ func (l *Link) sendKeepAlive(session uint64, writtenAt clock.Time) {
 	defer l.mutex.Unlock()
 	batch := l.ensureBatch()
 	batch.KeepAliveSessions, batch.KeepAliveTimesUs = append(batch.KeepAliveSessions, session), append(batch.KeepAliveTimesUs, int64(writtenAt))
+	// P6: the core does not know the membership of a Join that waits here.
+	if backlog := l.queue.bySession[session]; backlog != nil && backlog.membershipID != nil {
+		l.addNamedKeepAlive(backlog.membershipID, writtenAt)
+	}
+	l.startTimer()
+}
+
+// addNamedKeepAlive extends the lease of a membership that no session has at the core. It needs l.mutex.
+func (l *Link) addNamedKeepAlive(id *event.MembershipID, writtenAt clock.Time) {
+	batch := l.ensureBatch()
+	batch.DormantKeepAlives = append(batch.DormantKeepAlives, &pb.Lease{MembershipId: id[:], KeepAliveAtUs: int64(writtenAt)})
 	l.startTimer()
 }
 
@@ -113,15 +131,6 @@ func (e *Edge) ReportResumeProbe(markDigest uint32) {
 		}
 		batch.ResumeProbes[markDigest] = true
 		l.startTimer()
-	}
-}
-
-// waitForCapacity makes the reader of a connection wait while the core is far behind.
-func (l *Link) waitForCapacity() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for len(l.batch.GetInputs()) >= maxInputCount {
-		l.taken.Wait()
 	}
 }
 
@@ -156,7 +165,7 @@ func (l *Link) startSender() {
 func (l *Link) sendBatches() {
 	for batch := l.takeBatch(); batch != nil; batch = l.takeBatch() {
 		batch.IsOverloaded = l.edge.overload.isOverloaded.Load()
-		batch.HasWaitingHandshakes = l.edge.overload.hasWaitingHandshakes.Load()
+		batch.HasWaitingHandshakes = l.edge.overload.hasLateResumes.Load()
 		l.core.SendBatch(batch)
 	}
 }
@@ -167,7 +176,6 @@ func (l *Link) takeBatch() (batch *pb.EdgeBatch) {
 	defer l.mutex.Unlock()
 	if l.isDue {
 		batch, l.batch = l.batch, nil
-		l.taken.Broadcast()
 	}
 	l.isDue, l.isSending = false, batch != nil
 	return batch

@@ -64,7 +64,7 @@ func newMetrics(registerer prometheus.Registerer, e *Edge) *metrics {
 	received := newCounters("rollcall_device_messages_total", "Messages from devices.", "kind")
 	m := &metrics{
 		acknowledgementPackets: packets.WithLabelValues("tcp_acknowledgement"),
-		shedJoins:              newCounters("rollcall_edge_shed_joins_total", "Joins that were told to retry because of an overload.").WithLabelValues(),
+		shedJoins:              newCounters("rollcall_edge_shed_joins_total", "Joins, updates and lobby requests that were told to retry because of an overload.").WithLabelValues(),
 		deliveredKeys:          newCounters("rollcall_key_deliveries_total", "Key records queued for local devices.").WithLabelValues(),
 		keyRequests:            newCounters("rollcall_key_requests_total", "Key requests passed to local senders, one for each requester and sender.").WithLabelValues(),
 		reportTimeouts:         newCounters("rollcall_key_acknowledgement_timeouts_total", "Delivery reports sent before every recipient acknowledged.").WithLabelValues(),

@@ -58,16 +58,16 @@ func (l *Link) sendPendingResumes() {
 		e.sessionCount++
 		number := e.sessionCount
 		e.mutex.Unlock()
-		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Open{Open: resume.device}})
-		l.sendResume(number, proto.CloneOf(resume.join), resume.joinedAt, resume.writtenAt)
-		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Close{Close: &pb.SessionClose{}}})
+		l.sendOpen(number, resume.device)
+		l.sendResume(number, resume.device, proto.CloneOf(resume.join), resume.joinedAt, resume.writtenAt)
+		l.sendClose(number)
 	}
 }
 
 // sendResume sends the core a Join that the device wrote, or would have written, at writtenAt, and takes ownership
 // of it. The Join's age is as of joinedAt, so the time since then is added. The core counts the age back from now,
 // and a device that is gone would otherwise seem to have decided to join after its successor.
-func (l *Link) sendResume(session uint64, resume *pb.Join, joinedAt, writtenAt clock.Time) {
+func (l *Link) sendResume(session uint64, device *pb.SessionOpen, resume *pb.Join, joinedAt, writtenAt clock.Time) {
 	originalAgeMs := resume.AgeMs
 	for _, ageMs := range []*uint32{&resume.AgeMs, &resume.MinAgeMs} {
 		if *ageMs != 0 {
@@ -75,5 +75,5 @@ func (l *Link) sendResume(session uint64, resume *pb.Join, joinedAt, writtenAt c
 		}
 	}
 	request := &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: resume}}
-	l.sendInput(&pb.SessionInput{Session: session, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt), OriginalAgeMs: originalAgeMs})
+	l.sendRequest(device, &pb.SessionInput{Session: session, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt), OriginalAgeMs: originalAgeMs}, resumeClass)
 }

@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -44,6 +46,8 @@ type session struct {
 	device           *pb.SessionOpen
 	userID, deviceID string
 	connection       gateway.Connection
+	// hasUnprovenRejoin is set from a SessionOutput.is_rejoin_unproven to the next Attachment.
+	hasUnprovenRejoin atomic.Bool
 
 	// mutex guards the fields below, and orders the writes to connection.
 	mutex sync.Mutex
@@ -65,6 +69,8 @@ type session struct {
 	keepAliveAt, joinedAt clock.Time
 	// joinArrivedAt is when this edge read join.
 	joinArrivedAt clock.Time
+	// isJoinAdmittedAsNew is the SessionInput.is_admitted_as_new_join of join.
+	isJoinAdmittedAsNew bool
 	// hasAttached is set by the first Attachment. isReattaching is set while a new core resumes the membership.
 	hasAttached, isReattaching, isClosed bool
 	lobby                                lobbyState
@@ -79,10 +85,10 @@ func (s *session) ensureLink() *Link {
 		return link
 	}
 	s.link = link
-	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Open{Open: s.device}})
+	link.sendOpen(s.number, s.device)
 	s.isReattaching = s.outbox != nil
 	if s.isReattaching {
-		link.sendResume(s.number, s.createResume(), s.joinedAt, s.keepAliveAt)
+		link.sendResume(s.number, s.device, s.createResume(), s.joinedAt, s.keepAliveAt)
 	} else if s.hasTransferableJoin() {
 		s.sendRequest(link, s.join, s.joinedAt)
 		link.sendKeepAlive(s.number, s.keepAliveAt)
@@ -125,9 +131,9 @@ func (s *session) setJoining(isJoining bool) {
 func (s *session) sendRequest(link *Link, request *pb.ClientMessage, writtenAt clock.Time) {
 	input := &pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt)}
 	if request == s.join {
-		input.ArrivalDelayUs = max(int64(s.joinArrivedAt-writtenAt), 1)
+		input.ArrivalDelayUs, input.IsAdmittedAsNewJoin = max(int64(s.joinArrivedAt-writtenAt), 1), s.isJoinAdmittedAsNew
 	}
-	link.sendInput(input)
+	link.sendRequest(s.device, input, s.classifyRequest(link, request))
 }
 
 // HandleMessage implements gateway.Session.
@@ -244,8 +250,14 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		return errUndatedJoin
 	}
 	arrivedAt := s.edge.options.Clock.Now()
-	if link := s.edge.link.Load(); link != nil && !s.isIdleMember() {
-		link.waitForCapacity()
+	if link := s.edge.link.Load(); link != nil {
+		link.waitForSessionCapacity(s.number)
+	}
+	isAdmittedAsNew := request.GetJoin().GetIsRejoin() && !request.GetJoin().IsResume && s.hasUnprovenRejoin.Load()
+	if isAdmittedAsNew {
+		if err := s.AdmitJoin(context.Background(), request.GetJoin()); err != nil {
+			return err
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -258,6 +270,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 	}
 	if request.GetJoin() != nil {
 		s.join, s.joinedAt, s.joinArrivedAt, s.keepAliveAt = request, writtenAt, arrivedAt, max(s.keepAliveAt, writtenAt)
+		s.isJoinAdmittedAsNew = isAdmittedAsNew
 		s.setJoining(true)
 		s.connection.SetPhase(gateway.InCall)
 		s.recordKeepAlive(writtenAt)
@@ -276,14 +289,6 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		s.sendRequest(link, request, writtenAt)
 	}
 	return nil
-}
-
-// isIdleMember reports whether s has a membership and no unanswered request. Its next request does not wait for capacity, since its
-// keep-alives would be unread meanwhile (P6).
-func (s *session) isIdleMember() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.outbox != nil && len(s.pendingRequestIDs) == 0
 }
 
 func (s *session) handleIdentityRequest(request *pb.IdentityRequest) error {
@@ -309,12 +314,16 @@ func (s *session) handleIdentityRequest(request *pb.IdentityRequest) error {
 func (s *session) applyOutput(output *pb.SessionOutput) {
 	switch body := output.Body.(type) {
 	case *pb.SessionOutput_Attachment:
+		s.hasUnprovenRejoin.Store(false)
 		s.attachOutbox(body.Attachment)
 	case *pb.SessionOutput_LobbyGrant:
 		s.applyLobbyGrant(body.LobbyGrant)
 	case *pb.SessionOutput_Close:
 		s.closeConnection(apierror.Decode(body.Close))
 	case *pb.SessionOutput_Message:
+		if output.IsRejoinUnproven {
+			s.hasUnprovenRejoin.Store(true)
+		}
 		if ended := body.Message.GetMembershipEnded(); ended != nil {
 			s.detachOutbox() // A core that has refused the edge's resume sends no Detachment.
 			s.recordMembershipEnd(ended.Reason)
@@ -442,7 +451,7 @@ func (s *session) Close() {
 		s.outbox = nil
 	}
 	if link := s.edge.link.Load(); link != nil && link == s.link {
-		link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Close{Close: &pb.SessionClose{}}})
+		link.sendClose(s.number)
 	}
 	s.edge.mutex.Lock()
 	defer s.edge.mutex.Unlock()

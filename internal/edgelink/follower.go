@@ -43,9 +43,11 @@ func Follow(ctx context.Context, options Options, address string) error {
 			batch.ServesOnlyDevices = options.ServesOnlyDevices
 			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_EdgeBatch{EdgeBatch: batch}})
 		},
+		AcknowledgesRequests: message.HandledRequestCount != nil,
 	})
 	defer local.Close(nil)
 	for ; err == nil; message, dating, err = s.readMessage() {
+		local.AcknowledgeRequests(message.GetHandledRequestCount())
 		if batch := message.GetCoreBatch(); batch != nil {
 			local.ApplyBatch(batch, dating.ConvertTime)
 		}

@@ -15,7 +15,7 @@ import (
 // CoreLink is the core's end of the streams to one edge.
 type CoreLink interface {
 	ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) error
-	SetKeepAliveSource(take func() *pb.EdgeBatch)
+	SetFeedback(takeKeepAlives func() *pb.EdgeBatch, acknowledgeRequests func(handledCount uint64))
 	Close()
 }
 
@@ -50,13 +50,20 @@ func KeepTime(at clock.Time) clock.Time { return at }
 
 // NewHub links this node's edge to a core that has not started yet.
 func NewHub(options Options, core Core) *Hub {
-	h := &Hub{options: options, core: core, streams: map[uint64]*followerStream{}}
-	attached := core.AttachEdge(options.Edge.DigestRosters(), func(batch *pb.CoreBatch) { h.local.ApplyBatch(batch, KeepTime) })
-	h.local = options.Edge.Connect(edge.Core{
-		SendBatch: func(batch *pb.EdgeBatch) { _ = attached.ApplyBatch(batch, KeepTime) }, // The core reports that it has stopped.
-	})
-	attached.SetKeepAliveSource(h.local.TakeKeepAlives)
-	return h
+	return &Hub{options: options, core: core, local: ConnectLocalEdge(options.Edge, core, options.Edge.DigestRosters()), streams: map[uint64]*followerStream{}}
+}
+
+// ConnectLocalEdge links an edge to a core of the same process that has not started yet. digests may be nil.
+func ConnectLocalEdge(local *edge.Edge, core Core, digests *pb.RosterDigests) (edgeLink *edge.Link) {
+	attached := core.AttachEdge(digests, func(batch *pb.CoreBatch) { edgeLink.ApplyBatch(batch, KeepTime) })
+	connected := make(chan struct{})
+	defer close(connected)
+	edgeLink = local.Connect(edge.Core{AcknowledgesRequests: true, SendBatch: func(batch *pb.EdgeBatch) {
+		<-connected
+		_ = attached.ApplyBatch(batch, KeepTime) // The core reports that it has stopped.
+	}})
+	attached.SetFeedback(edgeLink.TakeKeepAlives, edgeLink.AcknowledgeRequests)
+	return edgeLink
 }
 
 // Run serves the other nodes until ctx ends, and then unlinks all edges. Their devices stay connected.
@@ -80,6 +87,7 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 	defer cancel()
 	s, stop := startStream(ctx, accepted, h.options.Clock, 0, nil)
 	defer stop()
+	s.acknowledgeRequests(0)
 	// The answers echo the time of the first message. It may predate this call, so only echoes date the others.
 	first, dating, err := s.readMessage()
 	if err != nil {
@@ -95,7 +103,7 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 	})
 	defer attached.Close()
 	batches := newInbox()
-	attached.SetKeepAliveSource(batches.takeKeepAlives)
+	attached.SetFeedback(batches.takeKeepAlives, s.acknowledgeRequests)
 	var applier sync.WaitGroup
 	defer applier.Wait()
 	defer batches.close()

@@ -10,11 +10,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxInboxSize is the inputs and keep-alives from which the reader of a stream waits. It exceeds the resumes of a full node.
-const maxInboxSize = 1 << 17
-
 // inbox merges a follower's batches while the core applies the previous one, as the leader's own edge does. Each batch costs
 // a pass of the scheduler, so a busy leader would otherwise fall behind without bound, and with it the stream's keep-alives.
+// The follower's window bounds its requests.
 type inbox struct {
 	// mutex guards the fields below, and changed signals them.
 	mutex   sync.Mutex
@@ -36,7 +34,6 @@ func (i *inbox) addBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock
 		return fmt.Errorf("edge batch: %d keep-alive sessions, but %d times", sessionCount, timeCount)
 	}
 	convert := func(timeUs *int64) { *timeUs = int64(convertTime(clock.Time(*timeUs))) }
-	convert(&batch.CreatedAtUs)
 	for _, input := range batch.Inputs {
 		convert(&input.WrittenAtUs)
 	}
@@ -48,9 +45,6 @@ func (i *inbox) addBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for len(i.merged.GetInputs())+len(i.merged.GetKeepAliveSessions())+len(i.merged.GetDormantKeepAlives()) >= maxInboxSize {
-		i.changed.Wait()
-	}
 	if merged := i.merged; merged == nil {
 		i.merged = batch
 	} else {
@@ -77,7 +71,6 @@ func (i *inbox) takeBatch() (batch *pb.EdgeBatch) {
 		i.changed.Wait()
 	}
 	batch, i.merged = i.merged, nil
-	i.changed.Broadcast()
 	return batch
 }
 
@@ -85,7 +78,6 @@ func (i *inbox) takeBatch() (batch *pb.EdgeBatch) {
 func (i *inbox) takeKeepAlives() *pb.EdgeBatch {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.changed.Broadcast()
 	return edge.ExtractKeepAlives(i.merged)
 }
 

@@ -15,7 +15,7 @@ func TestInboxMergesWaitingBatchesOnTheLeadersClock(t *testing.T) {
 	for _, number := range []int64{1, 2} {
 		batch := &pb.EdgeBatch{
 			Inputs:            []*pb.SessionInput{{Session: uint64(number), WrittenAtUs: 1}},
-			KeepAliveSessions: []uint64{uint64(number)}, KeepAliveTimesUs: []int64{2}, CreatedAtUs: 3, IsOverloaded: number == 2,
+			KeepAliveSessions: []uint64{uint64(number)}, KeepAliveTimesUs: []int64{2}, IsOverloaded: number == 2,
 			HasWaitingHandshakes: number == 2, ResumeProbes: map[uint32]bool{uint32(number): true},
 		}
 		if err := batches.addBatch(batch, func(at clock.Time) clock.Time { return at.Add(time.Duration(10*number) * time.Microsecond) }); err != nil {
@@ -28,7 +28,7 @@ func TestInboxMergesWaitingBatchesOnTheLeadersClock(t *testing.T) {
 	batches.close()
 	expected := &pb.EdgeBatch{
 		Inputs:            []*pb.SessionInput{{Session: 1, WrittenAtUs: 11}, {Session: 2, WrittenAtUs: 21}},
-		KeepAliveSessions: []uint64{1, 2}, KeepAliveTimesUs: []int64{12, 22}, CreatedAtUs: 13, IsOverloaded: true,
+		KeepAliveSessions: []uint64{1, 2}, KeepAliveTimesUs: []int64{12, 22}, IsOverloaded: true,
 		HasWaitingHandshakes: true, ResumeProbes: map[uint32]bool{1: true, 2: true},
 	}
 	if actual := batches.takeBatch(); !proto.Equal(actual, expected) || batches.takeBatch() != nil {

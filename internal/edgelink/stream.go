@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -31,9 +32,12 @@ type stream struct {
 	// load, unless it is nil, is stated in each message.
 	load atomic.Pointer[atomic.Uint32]
 
-	// mutex guards echo, and keeps the stamps in order.
+	// mutex guards the fields below, and keeps the stamps in order.
 	mutex sync.Mutex
 	echo  clock.Echo
+	// handledCount, unless it is nil, is stated in each message. statedCount is its value in the last one.
+	handledCount *uint64
+	statedCount  uint64
 }
 
 // startStream sends first, unless it is nil, and then heartbeats. stop closes connection, as does the end of ctx.
@@ -76,7 +80,21 @@ func (s *stream) sendMessage(message *pb.EdgeLinkMessage) {
 	if load := s.load.Load(); load != nil {
 		message.LoadPercent = load.Load()
 	}
+	if s.handledCount != nil {
+		message.HandledRequestCount, s.statedCount = s.handledCount, *s.handledCount
+	}
 	s.writer.Send(message)
+}
+
+// acknowledgeRequests sets EdgeLinkMessage.handled_request_count. It needs a message of its own only after half of the smallest window.
+func (s *stream) acknowledgeRequests(handledCount uint64) {
+	s.mutex.Lock()
+	s.handledCount = &handledCount
+	isDue := handledCount-s.statedCount >= edge.MinWindowSize/2
+	s.mutex.Unlock()
+	if isDue {
+		s.sendMessage(&pb.EdgeLinkMessage{})
+	}
 }
 
 func (s *stream) readMessage() (*pb.EdgeLinkMessage, clock.Dating, error) {

@@ -49,7 +49,7 @@ func (d *Device) hasDisconnectionCause(start, end time.Duration) bool {
 		timeline.mayFindDiskLoss(d.home, interval{start, end})
 }
 
-// RecordJoinDeferral records that the home server answered the first join with a retry hint for overload. P5's 10 s then
+// RecordJoinDeferral records that the home server answered a join or a rejoin with a retry hint for overload. P5's 10 s then
 // run from the request that it admits.
 func (d *Device) RecordJoinDeferral(now time.Duration) {
 	c := d.call
@@ -59,7 +59,12 @@ func (d *Device) RecordJoinDeferral(now time.Duration) {
 	if m != nil && m.joinAcknowledgedAt.load() != never {
 		return
 	}
-	if !d.wasShed {
+	switch {
+	case m != nil && m.isRejoin:
+		if m.admittedAt.load() != never {
+			c.report.ShedJoinCount++
+		}
+	case !d.wasShed:
 		d.wasShed = true
 		c.report.ShedJoinCount++
 	}

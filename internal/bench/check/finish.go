@@ -36,6 +36,9 @@ func (c *Call) Finish(now time.Duration, states map[int]FinalState) *Report {
 	for _, d := range devices {
 		d.changeAttachment(now, func() {
 			d.checkRejoin(now)
+			if m := d.current.Load(); m != nil && m.isRejoin && m.admittedAt.load() == never && m.endedAt.load() == never {
+				d.checkMissingRoster(m, m.requestedAt, now, true)
+			}
 			d.countUnrequestedJoin(now, never)
 		})
 		c.releaseMembership(d.current.Load(), now, never)

@@ -28,6 +28,8 @@ type membership struct {
 	id MembershipID
 	// isSender is that of the join.
 	isSender bool
+	// isRejoin is set unless it is the first membership of its device.
+	isRejoin bool
 	speech   speech
 	keys     atomic.Pointer[senderKeys]   // nil once it can send no more
 	join     atomic.Pointer[joinProgress] // nil once the join is measured
@@ -95,7 +97,7 @@ type serverView struct {
 func newMembership(device *Device, index int, id MembershipID, isSender bool, now time.Duration) *membership {
 	m := device.call.membershipSlab.allocate()
 	*m = membership{
-		index: index, home: device.home, device: device, requestedAt: now, id: id, isSender: isSender,
+		index: index, home: device.home, device: device, requestedAt: now, id: id, isSender: isSender, isRejoin: device.current.Load() != nil,
 		lastRequestedAt: now, leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
 		gapEndedAt: always, blockedKeepAliveAt: always,
 		keepAliveAnsweredAt: now, firstListedAtHomeAt: never, listedAtHomeAt: now, acceptedAt: now, checkedUntil: now, divergedAt: never,

@@ -25,3 +25,18 @@ func TestDiskLossExcusesARejoinOnlyAfterAnOutageOfOverTwelveSeconds(t *testing.T
 		})
 	}
 }
+
+func TestShedRejoinMustCompleteByTheEndOfTheRun(t *testing.T) {
+	h := newHistory(t, newFault(Isolate, 21, 60, 1))
+	h.advanceTo(41)
+	h.expireLease(h.bob)
+	h.advanceTo(61)
+	h.bob.RecordJoinRequest(h.now, MembershipID{4}, true)
+	h.bob.RecordJoinDeferral(h.now)
+	h.bob.RecordJoinDeferral(h.now)
+	h.advanceTo(80)
+	report := h.finish()
+	if expectRules(t, report, RuleJoinIncomplete); report.ShedJoinCount != 1 {
+		t.Errorf("got %d shed joins, expected 1", report.ShedJoinCount)
+	}
+}

@@ -107,10 +107,9 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 	return d, nil
 }
 
-// watchFirstJoin reports the shedding and a refusal of the first join, for which the SDK has no hook.
-func (d *device) watchFirstJoin() {
-	sdk, ctx := d.sdk, d.call.driver.ctx
-	for state := range sdk.WatchState(ctx) {
+// watchShedding reports the shedding of the present join or rejoin, for which the SDK has no hook.
+func (d *device) watchShedding() {
+	for state := range d.sdk.WatchState(d.call.driver.ctx) {
 		if state.Phase != client.Joining {
 			break
 		}
@@ -118,7 +117,12 @@ func (d *device) watchFirstJoin() {
 			d.recordNow(record{kind: recordJoinDeferral})
 		}
 	}
-	_, err := sdk.WaitJoined(ctx)
+}
+
+// watchFirstJoin reports the shedding and a refusal of the first join.
+func (d *device) watchFirstJoin() {
+	d.watchShedding()
+	_, err := d.sdk.WaitJoined(d.call.driver.ctx)
 	if _, isRefusal := errors.AsType[*client.ServerError](err); !isRefusal {
 		return
 	}
@@ -235,6 +239,8 @@ func (d *device) observeMembershipEnd(_ client.MembershipID, reason pb.LeaveReas
 	// After an expired lease the SDK rejoins, and its frames count as withheld until it has.
 	if reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
 		d.call.removeMember(d)
+	} else if d.hasSDK.Load() {
+		d.call.driver.goroutines.Go(d.watchShedding) // It reads the state after this hook, when the rejoin has begun.
 	}
 }
 

@@ -92,15 +92,3 @@ func TestServerThatEntersAfterACrashAgreesOnTheRoster(t *testing.T) {
 		}
 	})
 }
-
-// P6: the bystander loses only its connection, while the rejoins need over 30 s of the event loop.
-func TestResumePassesTheJoinsOfOtherDevices(t *testing.T) {
-	simulateRejoinStorm(t, 200*time.Millisecond, func(f stormFixture) {
-		time.Sleep(10 * time.Second)
-		if !*omitsTrigger {
-			f.bystander.host.Crash()
-		}
-		time.Sleep(3 * time.Minute)
-		f.requireSameMembership(f.bystander)
-	})
-}

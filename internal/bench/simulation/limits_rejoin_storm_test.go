@@ -152,3 +152,14 @@ func TestKeepAlivesOfEveryNodePassItsRejoins(t *testing.T) {
 		}
 	})
 }
+
+// P6: the bystander loses only its connection, while the rejoins need over 30 s of the event loop.
+func TestResumePassesTheJoinsOfOtherDevices(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateRejoinStorm(t, 200*time.Millisecond, func(f stormFixture) {
+		time.Sleep(10 * time.Second)
+		f.bystander.host.Crash()
+		time.Sleep(3 * time.Minute)
+		f.requireSameMembership(f.bystander)
+	})
+}

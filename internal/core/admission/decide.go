@@ -202,10 +202,14 @@ func (c check) deferRefusal(reason pb.LeaveReason) Decision {
 	return Decision{}
 }
 
+// maxDecisionSilence is the longest gap between keep-alives that P6 covers. A device's silence is otherwise judged as of its
+// request's arrival, so that the server's own delay fails no request.
+const maxDecisionSilence = 15 * time.Second
+
 // decideUsage applies the limits. A request that replaces the device's live membership adds to none of them.
 func (c check) decideUsage() Decision {
 	switch usage, bounds := c.Usage, c.Usage.Limits; {
-	case c.Now.Sub(usage.KeepAliveAt) > limits.RosterFreshness:
+	case usage.ArrivedAt.Sub(usage.KeepAliveAt) > limits.RosterFreshness, c.Now.Sub(usage.KeepAliveAt) > maxDecisionSilence:
 		return refuseRequest(DeviceIsSilent, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the join and the device's keep-alives are more than %v old", limits.RosterFreshness))
 	case c.Live.IsLive:
 	case usage.UserDeviceCount >= bounds.MaxDevicesPerUser:

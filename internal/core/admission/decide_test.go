@@ -105,7 +105,7 @@ func newScene(kind string) *scene {
 	}
 	s := &scene{Request: NewRequest(message, "@u:a", "phone"), chain: &chain{length: 9}}
 	s.Time, s.Now, s.Room = newRequestTime(10*time.Second, 0), now, &Room{ID: message.RoomId, Graph: s.chain, Members: s.chain}
-	s.Usage = &Usage{Limits: Limits{MaxCallSize: 3, MaxDeviceCount: 3, MaxDevicesPerUser: 3}, KeepAliveAt: now}
+	s.Usage = &Usage{Limits: Limits{MaxCallSize: 3, MaxDeviceCount: 3, MaxDevicesPerUser: 3}, KeepAliveAt: now, ArrivedAt: now}
 	s.FindReportedRemoval = func(*pb.Expiry) pb.LeaveReason { return 0 }
 	if id := s.GetContinuedID(); kind != "first" {
 		s.Stored.DeviceExpiry = &pb.Expiry{MembershipId: id[:], FirstJoin: &pb.FirstJoin{PrecedingEventIds: [][]byte{{5}}}}
@@ -185,6 +185,13 @@ func TestDecideJoin(t *testing.T) {
 		{"first", "estimate against a disconnected member", func(s *scene) { s.Live = Membership{IsLive: true, Time: s.setEstimatedLastJoin(0)} }, admit},
 		{"first", "suspension", func(s *scene) { s.AccessError = errors.New("suspended") }, refuse(AccessDenied)},
 		{"first", "silent device", func(s *scene) { s.Usage.KeepAliveAt = now.Add(-limits.RosterFreshness - time.Millisecond) }, refuse(DeviceIsSilent)},
+		{"first", "delayed in the server", func(s *scene) {
+			s.Usage.KeepAliveAt, s.Usage.ArrivedAt = now.Add(-maxDecisionSilence), now.Add(-maxDecisionSilence)
+		}, admit},
+		{"first", "silent since its arrival", func(s *scene) {
+			s.Usage.KeepAliveAt = now.Add(-maxDecisionSilence - time.Millisecond)
+			s.Usage.ArrivedAt = s.Usage.KeepAliveAt
+		}, refuse(DeviceIsSilent)},
 		{"first", "user's limit", func(s *scene) { s.Usage.UserDeviceCount = 3 }, refuse(UserIsAtLimit)},
 		{"first", "full call", func(s *scene) { s.Usage.CallSize = 3 }, refuse(CallIsFull)},
 		{"first", "full server", func(s *scene) { s.Usage.DeviceCount = 3 }, refuse(ServerIsFull)},

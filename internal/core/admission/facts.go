@@ -81,6 +81,8 @@ type Usage struct {
 	SponsoredCount int
 	// KeepAliveAt is a lower bound of when the device last wrote on the request's connection.
 	KeepAliveAt elapsed.Time
+	// ArrivedAt is when the server read the request.
+	ArrivedAt elapsed.Time
 }
 
 // Room reads the control state of a room.

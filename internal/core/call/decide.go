@@ -59,13 +59,14 @@ func (m *Machine) readTombstones(r *Room, id event.MembershipID) admission.Tombs
 	return tombstones
 }
 
-func (m *Machine) measureUsage(r *Room, s *session) *admission.Usage {
+func (m *Machine) measureUsage(j *Join) *admission.Usage {
+	r, s := j.room, j.session
 	sponsorID := m.host.FindSponsor(r.ID, s.userID)
 	return &admission.Usage{
 		SponsorID: sponsorID, SponsoredCount: m.sponsoredCounts[sponsorID],
 		Limits: m.options.Limits, DeviceCount: m.CountMemberships(), UserDeviceCount: len(m.membershipsOf[s.userID]) + m.options.Deferred.CountUserEntries(s.userID),
 		CallSize:    max(r.roster.Len()-r.own.CountShown(), r.state.GetExpectedRemoteCount()) + r.own.CountEntries(),
-		KeepAliveAt: m.host.GetElapsedTime(s.keepAliveAt),
+		KeepAliveAt: m.host.GetElapsedTime(s.keepAliveAt), ArrivedAt: m.host.GetElapsedTime(j.edgeArrivedAt),
 	}
 }
 

@@ -2,7 +2,6 @@ package call
 
 import (
 	"testing"
-	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -36,9 +35,8 @@ func startTakeover(t *testing.T) (*transcript, *oneDeferredRoom) {
 	return s, deferred
 }
 
-func TestResumeWithoutAnEarlyAnswerAdoptsItsRoomInALateQueue(t *testing.T) {
+func TestResumeWithoutAnEarlyAnswerAdoptsItsRoom(t *testing.T) {
 	s, _ := startTakeover(t)
-	s.ObserveInputDelay(s.edge, s.now.Add(-maxInputDelay))
 	s.sendJoin(11, 1, true)
 	s.expectLines("to 1: detached", "to 1: closed", "to 11: attached")
 }
@@ -61,16 +59,5 @@ func TestResumeIsAnsweredEarlyForAsLongAsItsRoomIsDeferred(t *testing.T) {
 	s.sendJoin(11, 1, true)
 	if s.expectLines("to 11: attached"); deferred.isAdopted {
 		t.Error("the resume has adopted its room")
-	}
-}
-func TestJoinsAreNotShedBeforeTheAdoptionDeadline(t *testing.T) {
-	s, _ := startTakeover(t)
-	startedAt := s.now
-	for age := time.Duration(0); age <= AdoptionDeadline+maxLateDuration; age += maxLateDuration / 2 {
-		s.SetTime(startedAt.Add(age))
-		s.ObserveInputDelay(s.edge, s.now.Add(-maxInputDelay))
-		if isExpected := age == AdoptionDeadline+maxLateDuration; s.IsOverloaded() != isExpected {
-			t.Fatalf("%v after the start, IsOverloaded is %t", age, !isExpected)
-		}
 	}
 }

@@ -25,6 +25,10 @@ type Join struct {
 	requestID uint32
 	// sentAgeMs is the age_ms that the device wrote.
 	sentAgeMs uint32
+	// isAdmittedAsNew is SessionInput.is_admitted_as_new_join.
+	isAdmittedAsNew bool
+	// edgeArrivedAt is when the edge read the request.
+	edgeArrivedAt clock.Time
 	// Request has no Message from joinAttached on.
 	admission.Request
 	// keys is nil until getKeys, and from joinAttached on.
@@ -72,7 +76,7 @@ func (j *Join) newEntry() *pb.CallEntry {
 	}
 }
 
-func (m *Machine) handleJoin(j *Join, writtenAt, arrivedAt clock.Time) error {
+func (m *Machine) handleJoin(j *Join, writtenAt clock.Time) error {
 	s, message := j.session, j.Message
 	if err := cmp.Or(event.ValidateRoomID(message.RoomId), event.ValidateCallEntry(j.newEntry())); err != nil {
 		return apierror.WrapInvalidArgument(err)
@@ -88,7 +92,7 @@ func (m *Machine) handleJoin(j *Join, writtenAt, arrivedAt clock.Time) error {
 	}
 	now := m.getElapsedTime()
 	j.Request, j.arrival.ArrivedAt = admission.NewRequest(message, s.userID, s.deviceID), m.now
-	j.Time = admission.ComputeRequestTime(message, m.host.GetElapsedTime(writtenAt), m.host.GetElapsedTime(arrivedAt))
+	j.Time = admission.ComputeRequestTime(message, m.host.GetElapsedTime(writtenAt), m.host.GetElapsedTime(j.edgeArrivedAt))
 	j.Time.WallOffsetUs, j.Time.GapEnd = m.host.GetWallTime().UnixMicro()-int64(now), m.host.GetGapEnd()
 	if j.IsFirstJoin() {
 		j.arrival.Age = now.Sub(j.Time.Earliest) // The age of any other is that of an earlier request.
@@ -141,17 +145,13 @@ func (m *Machine) startJoin(j *Join) {
 		}
 		return
 	}
-	// A load costs more than the rest of a join, and its retries would then keep the loop behind.
-	if !j.IsRejoin() && m.shedIfBacklogged(nil, j) {
-		return
-	}
 	known, err := m.host.FindRoom(j.Message.RoomId)
 	if err != nil {
 		m.failJoin(j, err)
 		return
 	}
 	restoreLostJoin(m, known, j)
-	if m.shedIfBacklogged(known, j) || !m.decideJoin(known, j, m.readFacts(known, j)) {
+	if m.shedUnprovenRejoin(known, j) || !m.decideJoin(known, j, m.readFacts(known, j)) {
 		return
 	}
 	if err := m.host.CheckLoad(); err != nil {
@@ -178,7 +178,7 @@ func (m *Machine) HandleBootstrap(j *Join, r *Room, err error) {
 // device's previous membership and the new entry. They are in one batch unless the room is busy in between.
 func (m *Machine) admitJoin(j *Join) {
 	facts := m.readFacts(j.room, j)
-	if facts.Usage = m.measureUsage(j.room, j.session); m.decideJoin(j.room, j, facts) {
+	if facts.Usage = m.measureUsage(j); m.decideJoin(j.room, j, facts) {
 		m.setState(j, joinCommitting)
 		m.addEffect(JoinRoom{Join: j, Room: j.room, UserID: j.UserID, Request: j.arrival, EnforcesStage: j.session.enforcesStage})
 	}

@@ -1,11 +1,6 @@
 package call
 
-import (
-	"github.com/rollcall/rollcall/internal/apierror"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
-)
-
-var errLobbyShed = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, backlogRetryDelay, "the server is overloaded, and serves no lobby")
+import pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 
 // LobbyAnswer is the pending answer to one LobbyRequest.
 type LobbyAnswer struct {
@@ -14,14 +9,10 @@ type LobbyAnswer struct {
 	request          *pb.ClientMessage
 }
 
-// NewLobbyAnswer returns nil if the session is closed, or if it has refused request because the edge's inputs are late.
+// NewLobbyAnswer returns nil if the session is closed.
 func (edge *Edge) NewLobbyAnswer(sessionNumber uint64, request *pb.ClientMessage) *LobbyAnswer {
 	s := edge.sessions[sessionNumber]
-	switch {
-	case s == nil:
-		return nil
-	case edge.lateSince != 0:
-		s.refuseRequest(request.RequestId, errLobbyShed)
+	if s == nil {
 		return nil
 	}
 	return &LobbyAnswer{UserID: s.userID, DeviceID: s.deviceID, session: s, request: request}

@@ -197,26 +197,17 @@ func TestOnlyTheFirstRejoinOfAnExpiredMembershipSkipsAdmission(t *testing.T) {
 	s.expectLines("commit entry @u2:a key 2", "to 2: attached")
 }
 
-func TestNewJoinsAreShedWhileAnEdgesInputsStayLate(t *testing.T) {
+func TestUnprovenRejoinIsAdmittedAsANewJoin(t *testing.T) {
 	s := newTranscript(t, 10)
-	s.expireMember(3, 9)
-	s.ObserveInputDelay(s.edge, s.now.Add(-time.Minute))
-	s.sendJoin(1, 1, false)
-	s.expectLines("commit entry @u1:a key 1", "to 1: attached")
-
-	s.SetTime(s.now.Add(maxLateDuration))
-	s.ObserveInputDelay(s.edge, s.now.Add(-maxInputDelay))
-	s.sendJoin(2, 1, false)
-	s.sendRequest(3, newRejoin(1, 9))
-	s.sendJoin(11, 1, false)
-	s.expectLines("commit entry @u3:a key 1", "to 2: ERROR_CODE_UNAVAILABLE", "to 1: detached", "to 1: closed", "to 3: attached", "to 11: attached")
-	if !s.IsOverloaded() {
-		t.Error("IsOverloaded is false while joins are shed")
+	s.FinishBatch(s.edge, &pb.EdgeBatch{IsOverloaded: true}, nil)
+	s.sendRequest(1, newRejoin(2, 7))
+	if outputs := s.edge.outputs; len(outputs) != 1 || !outputs[0].IsRejoinUnproven {
+		t.Fatalf("the outputs are %v, expected one refusal with is_rejoin_unproven", outputs)
 	}
-
-	s.ObserveInputDelay(s.edge, s.now)
-	s.sendJoin(2, 1, false)
-	s.expectLines("commit entry @u2:a key 1", "to 2: attached")
+	s.expectLines("to 1: ERROR_CODE_UNAVAILABLE")
+	s.HandleInput(s.edge, &pb.SessionInput{Session: 1, Body: &pb.SessionInput_Request{Request: newRejoin(2, 7)}, IsAdmittedAsNewJoin: true}, s.now, nil)
+	s.executeEffects()
+	s.expectLines("commit entry @u1:a key 2", "to 1: attached")
 }
 
 // A paused node wakes with the device's abandoned connection. Its last keep-alive is later than the date of the new connection's Join,

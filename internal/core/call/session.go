@@ -37,9 +37,6 @@ type Edge struct {
 	// servesOnlyDevices is that of EdgeBatch. ownLeases then has the changed leases of its devices.
 	servesOnlyDevices bool
 	ownLeases         []*pb.Lease
-	// lateSince is zero unless the edge's inputs have been late since then, and isBacklogged is set if that is too long (backlog.go).
-	lateSince    clock.Time
-	isBacklogged bool
 }
 
 // session is one connection of a device.
@@ -79,7 +76,7 @@ func (m *Machine) RemoveEdge(removed *Edge) {
 // IsOverloaded reports whether the joins of any edge are shed.
 func (m *Machine) IsOverloaded() bool {
 	for edge := range m.edges {
-		if edge.isOverloaded || edge.isBacklogged {
+		if edge.isOverloaded {
 			return true
 		}
 	}
@@ -124,7 +121,7 @@ func (e *Edge) RefuseRequest(number uint64, requestID uint32, cause error) {
 // clock, of a time on the edge's.
 func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) {
 	edge.isOverloaded, edge.servesOnlyDevices = batch.IsOverloaded, batch.ServesOnlyDevices
-	if batch.HasWaitingHandshakes || edge.isBacklogged {
+	if batch.HasWaitingHandshakes {
 		m.resumesDelayedAt = m.now
 		m.addEffect(ResumesDelayed)
 	}
@@ -207,7 +204,10 @@ func (m *Machine) handleRequest(s *session, input *pb.SessionInput, writtenAt cl
 	}
 	switch body := request.Body.(type) {
 	case *pb.ClientMessage_Join:
-		err = m.handleJoin(&Join{session: s, requestID: request.RequestId, Request: admission.Request{Message: body.Join}, keys: joinKeys, sentAgeMs: cmp.Or(input.OriginalAgeMs, body.Join.AgeMs)}, writtenAt, arrivedAt)
+		err = m.handleJoin(&Join{
+			session: s, requestID: request.RequestId, Request: admission.Request{Message: body.Join}, keys: joinKeys,
+			sentAgeMs: cmp.Or(input.OriginalAgeMs, body.Join.AgeMs), isAdmittedAsNew: input.IsAdmittedAsNewJoin, edgeArrivedAt: arrivedAt,
+		}, writtenAt)
 	case *pb.ClientMessage_Update:
 		err = m.handleUpdate(s, request.RequestId, body.Update)
 	case *pb.ClientMessage_Leave:
@@ -269,7 +269,11 @@ func (s *session) send(message *pb.ServerMessage) {
 }
 
 func (s *session) refuseRequest(requestID uint32, cause error) {
-	s.send(&pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: requestID, Result: &pb.Reply_Error{Error: apierror.Encode(cause)}}}})
+	s.send(newRefusal(requestID, cause))
+}
+
+func newRefusal(requestID uint32, cause error) *pb.ServerMessage {
+	return &pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: requestID, Result: &pb.Reply_Error{Error: apierror.Encode(cause)}}}}
 }
 
 func (s *session) closeConnection(cause error) {

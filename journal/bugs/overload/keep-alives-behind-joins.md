@@ -11,4 +11,4 @@
 **Tests.** `TestKeepAlivesPassTheJoinsOfOtherDevices`, `TestKeepAlivesOfEveryNodePassItsRejoins`, `TestRejoinStormDrainsAtTheRateOfTheEventLoop`.
 
 **Runs after the fix,** on 5 shared cores instead of 8, so neither gives a figure. In the first, violations ended 32 s after the heal, and 10 were wrongful leaves; the generator lagged by 257 ms at p99.
-The second had 74, with a lag of 4.2 s, which makes it invalid. They were not traced. A [resume that waits behind joins](../../../test/known-issues/resume-expires-behind-joins) is one remaining cause in the simulation.
+The second had 74, with a lag of 4.2 s, which makes it invalid. They were not traced. A [resume that waited behind joins](resume-behind-joins.md) was one remaining cause in the simulation.

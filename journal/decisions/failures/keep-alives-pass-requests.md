@@ -5,8 +5,7 @@
 **Invariant.** A keep-alive waits for one task of its edge, however many requests precede it.
 
 **Mechanism.** Each task of a batch but the first takes the keep-alives out of that batch and the waiting one, and applies them. The core keeps one whose session it has yet to open until that `Open`,
-so a queued join is judged by its device's latest keep-alive. The goroutine that applies the batches takes them, so none can follow its session's close. A member's first unanswered request does not wait
-for capacity at the edge, where it would leave its connection unread.
+so a queued join is judged by its device's latest keep-alive. The goroutine that applies the batches takes them, so none can follow its session's close.
 
 | Option | Result |
 | --- | --- |
@@ -14,4 +13,4 @@ for capacity at the edge, where it would leave its connection unread.
 | A window of 128 unanswered joins for each edge | Measured in a prototype: all rejoined, and keep-alives waited 1.6 s. It failed when the edge was starved too. |
 | Delay a lease until the keep-alives before its deadline are applied | By reasoning: P2 leaves 7 s for that, and the wait was 21 s. Joins would still be refused. |
 
-**Not covered.** A resume on a new connection [still waits](../../../test/known-issues/resume-expires-behind-joins) behind its edge's joins, and that connection's keep-alives extend the lease only after it.
+**Not covered.** A resume on a new connection still waited behind its edge's joins, until the [request window](request-window.md). This mechanism remains for a core that slows down suddenly, and for nodes of release 0.4.

@@ -32,13 +32,13 @@ type EdgeBatch struct {
 	IsOverloaded bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// The edge's node never leads, so it needs the keep-alive times of only its own sessions.
 	ServesOnlyDevices bool `protobuf:"varint,30,opt,name=serves_only_devices,json=servesOnlyDevices,proto3" json:"serves_only_devices,omitempty"`
-	// When the edge began to fill this batch.
+	// When the edge began to fill this batch. Only a leader of release 0.4 reads it, and sheds joins without it.
 	CreatedAtUs int64 `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
-	// Connections wait for their handshakes, and may be devices that want to resume.
+	// Resumes wait for the edge's window, or connections wait for their handshakes and may be devices that want to resume.
 	HasWaitingHandshakes bool `protobuf:"varint,6,opt,name=has_waiting_handshakes,json=hasWaitingHandshakes,proto3" json:"has_waiting_handshakes,omitempty"`
 	// The set of the digests in the resume marks of devices that are about to resume, as a browser is after its health check.
 	ResumeProbes map[uint32]bool `protobuf:"bytes,9,rep,name=resume_probes,json=resumeProbes,proto3" json:"resume_probes,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Those of the connections that an earlier core attached, and that have no session at this one.
+	// Those of the connections that an earlier core attached and that have no session at this one, or whose Join waits at the edge.
 	DormantKeepAlives []*Lease `protobuf:"bytes,20,rep,name=dormant_keep_alives,json=dormantKeepAlives,proto3" json:"dormant_keep_alives,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -154,8 +154,10 @@ type SessionInput struct {
 	OriginalAgeMs uint32 `protobuf:"varint,6,opt,name=original_age_ms,json=originalAgeMs,proto3" json:"original_age_ms,omitempty"`
 	// With a device's Join: the time from `written_at_us` to its arrival at the edge, which may have held it since. Zero if unknown.
 	ArrivalDelayUs int64 `protobuf:"varint,7,opt,name=arrival_delay_us,json=arrivalDelayUs,proto3" json:"arrival_delay_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a rejoin: it has had no priority over new joins.
+	IsAdmittedAsNewJoin bool `protobuf:"varint,210,opt,name=is_admitted_as_new_join,json=isAdmittedAsNewJoin,proto3" json:"is_admitted_as_new_join,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SessionInput) Reset() {
@@ -248,6 +250,13 @@ func (x *SessionInput) GetArrivalDelayUs() int64 {
 		return x.ArrivalDelayUs
 	}
 	return 0
+}
+
+func (x *SessionInput) GetIsAdmittedAsNewJoin() bool {
+	if x != nil {
+		return x.IsAdmittedAsNewJoin
+	}
+	return false
 }
 
 type isSessionInput_Body interface {
@@ -1458,9 +1467,11 @@ type SessionOutput struct {
 	//	*SessionOutput_Message
 	//	*SessionOutput_Close
 	//	*SessionOutput_LobbyGrant
-	Body          isSessionOutput_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isSessionOutput_Body `protobuf_oneof:"body"`
+	// With the refusal of a rejoin: the core has no expired membership of the device, so the edge must admit its retry as a new join.
+	IsRejoinUnproven bool `protobuf:"varint,210,opt,name=is_rejoin_unproven,json=isRejoinUnproven,proto3" json:"is_rejoin_unproven,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SessionOutput) Reset() {
@@ -1550,6 +1561,13 @@ func (x *SessionOutput) GetLobbyGrant() *LobbyGrant {
 		}
 	}
 	return nil
+}
+
+func (x *SessionOutput) GetIsRejoinUnproven() bool {
+	if x != nil {
+		return x.IsRejoinUnproven
+	}
+	return false
 }
 
 type isSessionOutput_Body interface {
@@ -1807,7 +1825,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x13dormant_keep_alives\x18\x14 \x03(\v2\x12.rollcall.v1.LeaseR\x11dormantKeepAlives\x1a?\n" +
 	"\x11ResumeProbesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\b\x10\tR\x14has_marked_handshake\"\xc1\x02\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\b\x10\tR\x14has_marked_handshake\"\xf8\x02\n" +
 	"\fSessionInput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x04open\x18\x02 \x01(\v2\x18.rollcall.v1.SessionOpenH\x00R\x04open\x126\n" +
@@ -1815,7 +1833,8 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05close\x18\x04 \x01(\v2\x19.rollcall.v1.SessionCloseH\x00R\x05close\x12\"\n" +
 	"\rwritten_at_us\x18\x05 \x01(\x03R\vwrittenAtUs\x12&\n" +
 	"\x0foriginal_age_ms\x18\x06 \x01(\rR\roriginalAgeMs\x12(\n" +
-	"\x10arrival_delay_us\x18\a \x01(\x03R\x0earrivalDelayUsB\x06\n" +
+	"\x10arrival_delay_us\x18\a \x01(\x03R\x0earrivalDelayUs\x125\n" +
+	"\x17is_admitted_as_new_join\x18\xd2\x01 \x01(\bR\x13isAdmittedAsNewJoinB\x06\n" +
 	"\x04body\"\xab\x01\n" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
@@ -1929,7 +1948,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\rrenewed_at_us\x18\n" +
 	" \x01(\x03R\vrenewedAtUs\x12A\n" +
 	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewalB\x13\n" +
-	"\x11_protocol_version\"\xc7\x02\n" +
+	"\x11_protocol_version\"\xf6\x02\n" +
 	"\rSessionOutput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x129\n" +
 	"\n" +
@@ -1941,7 +1960,8 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\v2\x1a.rollcall.v1.ServerMessageH\x00R\amessage\x12*\n" +
 	"\x05close\x18\x05 \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05close\x12:\n" +
 	"\vlobby_grant\x18\x0f \x01(\v2\x17.rollcall.v1.LobbyGrantH\x00R\n" +
-	"lobbyGrantB\x06\n" +
+	"lobbyGrant\x12-\n" +
+	"\x12is_rejoin_unproven\x18\xd2\x01 \x01(\bR\x10isRejoinUnprovenB\x06\n" +
 	"\x04body\"\xab\x01\n" +
 	"\n" +
 	"Attachment\x12\x17\n" +
