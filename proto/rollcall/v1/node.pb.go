@@ -893,9 +893,11 @@ type EdgeLinkMessage struct {
 	// Set in a follower's first message.
 	RosterDigests *RosterDigests `protobuf:"bytes,7,opt,name=roster_digests,json=rosterDigests,proto3" json:"roster_digests,omitempty"`
 	// In each of a follower's messages: the percentage of its scarcest resource that is in use.
-	LoadPercent   uint32 `protobuf:"varint,31,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoadPercent uint32 `protobuf:"varint,31,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
+	// In each of the leader's messages, except in release 0.4: the requests of this stream that its event loop has handled.
+	HandledRequestCount *uint64 `protobuf:"varint,210,opt,name=handled_request_count,json=handledRequestCount,proto3,oneof" json:"handled_request_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *EdgeLinkMessage) Reset() {
@@ -986,6 +988,13 @@ func (x *EdgeLinkMessage) GetRosterDigests() *RosterDigests {
 func (x *EdgeLinkMessage) GetLoadPercent() uint32 {
 	if x != nil {
 		return x.LoadPercent
+	}
+	return 0
+}
+
+func (x *EdgeLinkMessage) GetHandledRequestCount() uint64 {
+	if x != nil && x.HandledRequestCount != nil {
+		return *x.HandledRequestCount
 	}
 	return 0
 }
@@ -1384,7 +1393,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vOrphanedRun\x12(\n" +
 	"\x03run\x18\x01 \x01(\v2\x16.rollcall.v1.MirrorRunR\x03run\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12!\n" +
-	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\x85\x03\n" +
+	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\xd9\x03\n" +
 	"\x0fEdgeLinkMessage\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x127\n" +
 	"\n" +
@@ -1394,8 +1403,10 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\fkey_envelope\x18\x1e \x01(\v2\x18.rollcall.v1.KeyEnvelopeH\x00R\vkeyEnvelope\x12\x17\n" +
 	"\aedge_id\x18\x06 \x01(\x06R\x06edgeId\x12A\n" +
 	"\x0eroster_digests\x18\a \x01(\v2\x1a.rollcall.v1.RosterDigestsR\rrosterDigests\x12!\n" +
-	"\fload_percent\x18\x1f \x01(\rR\vloadPercentB\x06\n" +
-	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06R\x04keys\"\xe8\x01\n" +
+	"\fload_percent\x18\x1f \x01(\rR\vloadPercent\x128\n" +
+	"\x15handled_request_count\x18\xd2\x01 \x01(\x04H\x01R\x13handledRequestCount\x88\x01\x01B\x06\n" +
+	"\x04bodyB\x18\n" +
+	"\x16_handled_request_countJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06R\x04keys\"\xe8\x01\n" +
 	"\x11DeviceNodeMessage\x12;\n" +
 	"\fvoter_report\x18\x01 \x01(\v2\x18.rollcall.v1.VoterReportR\vvoterReport\x12K\n" +
 	"\x12device_node_report\x18\x02 \x01(\v2\x1d.rollcall.v1.DeviceNodeReportR\x10deviceNodeReport\x12+\n" +
