@@ -105,9 +105,12 @@ export class LocalTracks {
     this.#unpublishTrack(track);
   }
 
-  /** Forgets the tracks that LiveKit has lost, and stops them as it stops an unpublished track. */
+  /** Unpublishes the ended tracks. Forgets those that LiveKit has lost, and stops them as it stops an unpublished track. */
   removeLostTracks(): void {
     if (this.room.state !== ConnectionState.Connected && this.room.state !== ConnectionState.Disconnected) return;
+    for (const { track } of this.room.localParticipant.trackPublications.values()) {
+      if (track && this.#endedTracks.has(track)) this.#unpublishTrack(track);
+    }
     for (const [track, { phase }] of this.#statesByTrack) {
       if (phase !== "published" || (this.#isPublished(track) && !this.#removedSids.has(track.sid ?? ""))) continue;
       this.#statesByTrack.delete(track);
@@ -159,17 +162,13 @@ export class LocalTracks {
 
   /**
    * LiveKit's server starts a track's receiver when the DTLS handshake ends. If an offer withdraws the track at that
-   * moment, the server lists it until the next connection. So the track of a connecting transport stays until then.
+   * moment, the server lists it until the next connection. So a track that a reconnection has published again is left
+   * to `removeLostTracks`.
    */
   #unpublishTrack(track: LocalTrack): void {
-    if (!this.#isPublished(track) || this.#statesByTrack.has(track)) return;
-    const transport = track.sender?.transport;
-    if (transport?.state === "new" || transport?.state === "connecting") {
-      transport.addEventListener("statechange", () => this.#unpublishTrack(track), { once: true });
-    } else {
-      // A failure of the negotiation makes LiveKit reconnect.
-      this.room.localParticipant.unpublishTrack(track).catch(() => undefined);
-    }
+    if (this.room.state === ConnectionState.Reconnecting && track.sender?.transport?.state !== "closed") return;
+    // A failure of the negotiation makes LiveKit reconnect.
+    if (this.#isPublished(track)) this.room.localParticipant.unpublishTrack(track).catch(() => undefined);
   }
 
   /** Runs before each publication, because a disconnection replaces the engine. */

@@ -25,7 +25,7 @@ after(async () => {
   site.close();
   for (const closeable of closeables.toReversed()) await closeable.stop();
 });
-const sfu = await LiveKitSfu.start(cluster);
+const sfu = await LiveKitSfu.start(cluster, { hasExactListing: true });
 closeables.push(sfu);
 const server = cluster.getServer(0);
 const services = createServices({ serverUrl: server.url, token: server.token });

@@ -38,7 +38,7 @@ after(async () => {
   site.close();
   for (const closeable of closeables.toReversed()) await closeable.stop();
 });
-const sfu = await LiveKitSfu.start(cluster, firefoxMediaAddress);
+const sfu = await LiveKitSfu.start(cluster, { mediaAddress: firefoxMediaAddress });
 closeables.push(sfu);
 const workerUrl = new URL("../../node_modules/livekit-client/dist/livekit-client.e2ee.worker.mjs", import.meta.url);
 site.files.set("e2ee-worker.js", readFileSync(workerUrl, "utf8"));

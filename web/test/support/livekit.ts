@@ -28,6 +28,16 @@ interface Participant {
   tracks: { sid: string }[];
 }
 
+interface SfuOptions {
+  /** For a network namespace of the test's own. */
+  readonly mediaAddress?: string | undefined;
+  /**
+   * Makes `listParticipants` read the room itself. By default LiveKit reads a copy, which each change overwrites without
+   * a lock: of two tracks that end together, one can stay in it.
+   */
+  readonly hasExactListing?: boolean;
+}
+
 async function findFreePorts(): Promise<{ httpPort: number; udpPort: number }> {
   const [listener, socket] = [createServer().listen(0, "127.0.0.1"), createSocket("udp4").bind(0, "127.0.0.1")];
   await Promise.all([once(listener, "listening"), once(socket, "listening")]);
@@ -55,12 +65,11 @@ export class LiveKitSfu {
 
   private constructor(private readonly cluster: Cluster) {}
 
-  /** `mediaAddress` is for a network namespace of the test's own. */
-  static async start(cluster: Cluster, mediaAddress = "127.0.0.1"): Promise<LiveKitSfu> {
+  static async start(cluster: Cluster, options: SfuOptions = {}): Promise<LiveKitSfu> {
     const { serverPath, gatewayPath } = await buildLiveKit();
     const sfu = new LiveKitSfu(cluster);
     try {
-      await sfu.#startServer(serverPath, mediaAddress);
+      await sfu.#startServer(serverPath, options);
       await sfu.#startGateway(gatewayPath);
     } catch (error) {
       await sfu.stop();
@@ -116,13 +125,14 @@ export class LiveKitSfu {
     for (const child of this.#children.toReversed()) if (child.kill("SIGKILL")) await once(child, "exit");
   }
 
-  async #startServer(path: string, mediaAddress: string): Promise<void> {
+  async #startServer(path: string, { mediaAddress = "127.0.0.1", hasExactListing = false }: SfuOptions): Promise<void> {
     await once(this.#stunSink.bind(0, "127.0.0.1"), "listening");
     const { httpPort, udpPort } = await findFreePorts();
     const config = {
       port: httpPort,
       bind_addresses: ["127.0.0.1"],
       keys: { [apiKey]: this.#secret },
+      api: { enable_psrpc_for_get_list_participants: hasExactListing },
       logging: { level: "error" },
       room: { enable_remote_unmute: true },
       rtc: {
