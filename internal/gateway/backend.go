@@ -65,7 +65,7 @@ type Connection interface {
 	Write(frame Frame)
 	// ReadCounters returns those of the socket.
 	ReadCounters() tcp.Counters
-	// SetPhase reports what the device would lose with the connection. It is Idle at first, or InCall if the frame of the Hello has a resume.
+	// SetPhase reports what the device would lose with the connection. It is Idle at first, and InCall from the arrival of the first resume.
 	SetPhase(phase Phase)
 	// Close sends cause as an Error behind the earlier frames, and closes the connection.
 	Close(cause error)

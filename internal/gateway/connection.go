@@ -35,6 +35,8 @@ type connection struct {
 	gateway *Gateway
 	socket  net.Conn
 	codec   codec
+	// dialledMark is that of a valid resume mark in the URL, or nil.
+	dialledMark *markDigest
 
 	// timingMutex guards the next three fields.
 	timingMutex sync.Mutex
@@ -96,6 +98,9 @@ func (g *Gateway) acceptWebSocket(ctx context.Context, writer http.ResponseWrite
 	}
 
 	c := g.newConnection(socket, codecs[subprotocol], openedAt)
+	if digest, hasMark := g.marks.decodeMark([]byte(request.URL.RawQuery), g.options.Clock.WallTime()); hasMark {
+		c.dialledMark = &digest
+	}
 	if !g.startTask(c) {
 		closeSocket(socket)
 		return

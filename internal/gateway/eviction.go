@@ -18,7 +18,7 @@ const (
 	silentEvictionDelay = 500 * time.Millisecond
 	// admittedEvictionDelay runs from the admission, and covers the TLS handshake and the WebSocket upgrade.
 	admittedEvictionDelay = 3 * time.Second
-	// markedEvictionDelay runs from the first bytes, and covers the longest wait for admission too.
+	// markedEvictionDelay runs from the first bytes, and covers the longest wait for admission too. It runs again from the Hello.
 	markedEvictionDelay = helloTimeout + admittedEvictionDelay
 	// requestEvictionDelay runs from a user's last API request, so the account's request rate bounds its descriptors.
 	requestEvictionDelay = 10 * time.Second
@@ -38,6 +38,8 @@ const (
 	InCall
 	// Refused is after the refusal of any other Join.
 	Refused
+	// returning replaces Idle after the Hello of a device that has dialled with its own resume mark.
+	returning
 )
 
 // SetPhase implements Connection.
@@ -45,6 +47,8 @@ func (c *connection) SetPhase(phase Phase) {
 	switch socket := unwrapSocket(c.socket); phase {
 	case Idle:
 		tcp.AllowEviction(socket, idleEvictionDelay, c.notifyEviction)
+	case returning:
+		tcp.AllowEviction(socket, markedEvictionDelay, c.notifyEviction)
 	case InCall:
 		tcp.SuspendEviction(socket)
 	case Refused:

@@ -262,8 +262,10 @@ type device struct {
 	unread []*pb.ServerMessage
 }
 
-func (h *harness) dial(subprotocol string) *device {
-	conn, _, err := websocket.Dial(h.Context(), "ws://a.example/v1/device", &websocket.DialOptions{ //nolint:bodyclose // Dial closes it.
+func (h *harness) dial(subprotocol string) *device { return h.dialWithMark(subprotocol, "") }
+
+func (h *harness) dialWithMark(subprotocol, mark string) *device {
+	conn, _, err := websocket.Dial(h.Context(), "ws://a.example/v1/device?"+mark, &websocket.DialOptions{ //nolint:bodyclose // Dial closes it.
 		HTTPClient:   h.client,
 		HTTPHeader:   http.Header{"Origin": {"https://app.example"}},
 		Subprotocols: []string{"rollcall.v9.proto", subprotocol},

@@ -172,6 +172,35 @@ func TestEvictionSparesAResumeThatTheSessionHasYetToHandle(t *testing.T) {
 	}
 }
 
+// P6: the member waits for Welcome. With its mark, it sends the resume only after another connection has been evicted.
+func TestEvictionSparesAResumeThatFollowsTheWelcome(t *testing.T) {
+	slow.SkipIfShort(t)
+	t.Parallel()
+	for _, hasMark := range []bool{false, true} {
+		h, mark := startTCPHarness(t, 2, nil), ""
+		if hasMark {
+			mark = h.gateway.marks.issueMark(h.gateway.marks.computeDeviceDigest("@alice:a.example", "laptop"), time.Now())
+		}
+		member := h.dialWithMark(binarySubprotocol, mark)
+		member.send(newHello(h.issueToken("alice", time.Hour), "laptop"))
+		member.receiveMessage()
+		if !hasMark {
+			member.send(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{IsResume: true}}})
+		}
+		joiner := h.dialWithMark(binarySubprotocol, mark) // Another device's mark spares nothing.
+		joiner.send(newHello(h.issueToken("bob", time.Hour), "phone"))
+		joiner.receiveMessage()
+		checkResponse(t, h.sendInput(formatHealthRequest(h.issueMark())))
+
+		member.send(newKeepAlive())
+		for message := member.receiveMessage(); message.GetDelta() == nil; message = member.receiveMessage() {
+			if message.GetError() != nil {
+				t.Fatalf("hasMark %t: the resuming device got %v, expected the answer to its keep-alive", hasMark, message)
+			}
+		}
+	}
+}
+
 func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
 	slow.SkipIfShort(t)
 	t.Parallel()

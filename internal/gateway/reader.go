@@ -230,6 +230,10 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 	if err := r.checkAwaitedResume(messages, now); err != nil {
 		return err
 	}
+	// P6: in an overload, a resume can take longer than an eviction's delay to reach the session.
+	if !r.hasResumed && slices.ContainsFunc(messages, isResumeRequest) {
+		r.SetPhase(InCall)
+	}
 	// A request can wait for admission or for the core, and is rare.
 	if slices.ContainsFunc(messages, isRequest) {
 		r.registration.Detach()
@@ -298,9 +302,9 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	if err := r.countConnection(ctx, hello.GetDeviceId(), pipelined); err != nil {
 		return err
 	}
-	// P6: in an overload, a resume can take longer than idleEvictionDelay to reach the session.
-	if slices.ContainsFunc(pipelined, isResumeRequest) {
-		r.SetPhase(InCall)
+	// P6: a client may wait for Welcome before it sends its resume, and an overload delays both.
+	if r.dialledMark != nil && *r.dialledMark == r.markDigest {
+		r.SetPhase(returning)
 	} else {
 		r.SetPhase(Idle)
 	}

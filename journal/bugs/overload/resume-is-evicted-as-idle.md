@@ -9,6 +9,9 @@ It closed 78 and 43 connections of members in two runs, with "this connection ha
 
 **Fix.** A connection whose first frame has a resume begins in the phase `InCall`. Two further runs closed no member's connection. That server is too slow for its members either way, and hides some of them also without the joiners.
 
-**Cost.** None measured. A refused resume already had that phase.
+A client that waits for `Welcome` sends its resume in a later frame, which that fix missed. The first resume now sets the phase in any frame. Before it, a connection
+whose URL has its own device's resume mark is spared for 13 s instead of 3 s, since the budget can delay `Welcome` too.
 
-**Test.** `TestEvictionSparesAResumeThatTheSessionHasYetToHandle`.
+**Cost.** None measured. A refused resume already had that phase. A client without a mark still has 3 s from its `Hello`.
+
+**Tests.** `TestEvictionSparesAResumeThatTheSessionHasYetToHandle`, `TestEvictionSparesAResumeThatFollowsTheWelcome`.

@@ -36,5 +36,5 @@ No run loaded the event loop with rejoins.
 ## Leads that were not run
 
 - A turn of over 2 MiB of events is truncated without a checkpoint. The rest is then no backlog, so a history may again lack events without an error.
-- A resume in a later frame than the `Hello` is idle until the session has queued it.
+- A resume in a later frame than the `Hello` is idle until the session has queued it. [Since fixed](../../bugs/overload/resume-is-evicted-as-idle.md).
 - A connection that becomes `InCall` between the listener's scan and its close is still closed.
