@@ -24,7 +24,7 @@ import (
 )
 
 var (
-	returnDeviceCount  = flag.Int("return-device-count", 8000, "devices on the server that returns")
+	returnDeviceCount  = flag.Int("return-device-count", 4000, "devices on the server that returns, each of which needs four open files in an outage")
 	returnRoomSize     = flag.Int("return-room-size", 4, "devices of that server in each room")
 	returnNodeCount    = flag.Int("return-node-count", 5, "nodes of that server")
 	returnPeerCount    = flag.Int("return-peer-count", 3, "other servers, of which one has a device in each shared room")

@@ -137,7 +137,6 @@ func (c *controller) observeMeasurement(measured measurement) {
 		c.ignoredCount--
 	case measured.lossShare > 0 && (c.countSinceDecrease > settlingCount || c.shortage != PacketShortage):
 		c.decreaseRate(PacketShortage, max(1-measured.lossShare, 0.5))
-		c.rate = max(c.rate, min(float64(measured.resumeCount), c.ceiling)) // After an outage, floor lacks the devices that will rejoin.
 	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:
 		// Handshakes that wait for a thread have passed the budget, but the writes that follow them have not.
 		previousRate := c.rate
@@ -165,6 +164,7 @@ func (c *controller) observeMeasurement(measured measurement) {
 		}
 		c.increaseRate(growth)
 	}
+	c.rate = max(c.rate, min(float64(measured.resumeCount), c.ceiling)) // After an outage, floor lacks the devices that will rejoin.
 }
 
 // recordSpending replaces the oldest of recentRates, whose losses would have shown by now. It proves no capacity soon after

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
@@ -15,6 +16,8 @@ const (
 	lossDelay = 300 * time.Millisecond
 	// lossWindow is how long a sample counts.
 	lossWindow = 300 * time.Millisecond
+	// maxSampledSilence is two keep-alives. A device that has been silent for longer has no path, so a write to it is lost at any rate.
+	maxSampledSilence = 2 * limits.KeepAliveInterval
 	// targetSampleCount is the writes that are sampled in each measurement. Each costs two system calls.
 	targetSampleCount = 64
 	// Until minSuspectAccountCount accounts have lost packets, quietSkipCount writes or more separate two samples. A small
@@ -66,8 +69,11 @@ func (b *Budget) ObserveWrite(account string, socket Socket, now clock.Time) {
 	for stride*targetSampleCount*2 < count {
 		stride *= 2
 	}
-	if count%stride == 0 {
-		s.addSample(&lossSample{account: account, socket: socket, before: socket.ReadCounters(), dueAt: now.Add(lossDelay)})
+	if count%stride != 0 {
+		return
+	}
+	if before := socket.ReadCounters(); before.Silence < maxSampledSilence {
+		s.addSample(&lossSample{account: account, socket: socket, before: before, dueAt: now.Add(lossDelay)})
 	}
 }
 

@@ -1,12 +1,15 @@
 package budget
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 // Each device takes half of ResumePacketCount for its handshake, and half for a write that outranks the other handshakes.
@@ -90,5 +93,20 @@ func TestRateRecoversSoonAfterACongestionWhileResumesWait(t *testing.T) {
 	}
 	if loweredRate != resumeCount || c.rate < 4*loweredRate {
 		t.Errorf("the rate is %.0f after the losses and %.0f 2 s later, expected %d and at least four times that", loweredRate, c.rate, resumeCount)
+	}
+}
+
+// The leases of all devices fire 20 s into an outage, and each is told so.
+func TestWritesToDevicesWithoutAPathAreNoLoss(t *testing.T) {
+	for _, silence := range []time.Duration{limits.KeepAliveInterval, limits.LeaseDelay} {
+		b := New(Options{Clock: clock.NewRuntime()})
+		for index := range targetSampleCount {
+			socket := &countingSocket{tcp.Counters{Silence: silence}}
+			b.ObserveWrite(fmt.Sprint(index), socket, clock.Epoch)
+			socket.SegmentCount, socket.RetransmissionCount = 2, 1
+		}
+		if lossShare := b.losses.measureLoss(clock.Epoch.Add(lossDelay)); (lossShare > 0) != (silence == limits.KeepAliveInterval) {
+			t.Errorf("the loss share is %.2f after a silence of %v", lossShare, silence)
+		}
 	}
 }

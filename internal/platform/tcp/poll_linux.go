@@ -59,6 +59,7 @@ func (c *Conn) ReadCounters() (counters Counters) {
 	controlSocket(c, func(descriptor uintptr) {
 		info := readTCPInfo(descriptor)
 		counters = Counters{SegmentCount: int(info.Data_segs_out), RetransmissionCount: int(info.Total_retrans), SegmentSize: int(info.Snd_mss)}
+		counters.Silence = time.Duration(min(info.Last_data_recv, info.Last_ack_recv)) * time.Millisecond
 		counters.IsRefusedLocally = info.Notsent_bytes > 0 && info.Unacked == 0 && info.Snd_wnd >= min(info.Snd_mss, info.Notsent_bytes)
 	})
 	return counters

@@ -11,6 +11,7 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // Listen listens on address.
@@ -55,6 +56,8 @@ type Counters struct {
 	// IsRefusedLocally is set if data waits although none is in flight and the peer's window is open. This host has then dropped
 	// it, as a firewall's rate limit does, and TCP counts no retransmission for that.
 	IsRefusedLocally bool
+	// Silence is the time since the last segment from the peer.
+	Silence time.Duration
 }
 
 func newConn(socket net.Conn) *Conn {

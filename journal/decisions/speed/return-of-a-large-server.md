@@ -16,6 +16,7 @@ The gateway counts the marked connections that wait for the budget or for a thre
 | --- | --- | --- |
 | A loss while the rate is spent or resumes wait | For 10 s the rate grows by 10% in 0.1 s instead, while resumes would wait over 1 s | A jump would repeat the overshoot. The dials alone can cause a passing loss, so 2% is too slow |
 | Any other loss | It does not hold the rate back | That is an outage |
+| A write to a device that has been silent for 8 s | It is not sampled | With really dropped packets, the notices of expired leases took the rate to 200 at 20 s, and it needed 12 s to return to 5,000. The scenarios' cuts hold bytes, and hid that |
 | A CPU backlog | The rate stays at what the handshakes need | They wait for a thread, behind the budget, which therefore saw no urgent work and throttled their snapshots |
 | Leases have expired | The floor of one packet a second counts the waiting handshakes | The device count is then near zero |
 
