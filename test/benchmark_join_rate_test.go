@@ -18,7 +18,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-var profilerCommand = flag.String("profiler", "", "a shell command that runs during each phase of BenchmarkJoinRate, with the leader's $PID and the name $PHASE, until it gets SIGINT")
+var profilerCommand = flag.String("profiler", "", "a shell command that runs during each phase of BenchmarkJoinRate, with the leader's $PID and the name $PHASE, until it gets SIGTERM")
 
 // BenchmarkJoinRate times joins without keys on open TLS connections of one server. All devices send at once. With four servers,
 // two are its mirrors. The metrics in µs are the CPU time of the leader's process for each device. Run it with -benchtime 3x.
@@ -209,7 +209,7 @@ func startProfiler(b *testing.B, processID int, phase string) (stop func()) {
 	requireSuccess(b, profiler.Start())
 	time.Sleep(attachDuration)
 	return func() {
-		requireSuccess(b, profiler.Process.Signal(syscall.SIGINT))
+		requireSuccess(b, profiler.Process.Signal(syscall.SIGTERM))
 		_ = profiler.Wait() // The signal is its exit status.
 	}
 }

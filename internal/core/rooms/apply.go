@@ -208,6 +208,9 @@ func (r *Room) isWithinQuota(writer *replication.Origin, candidate *event.Event)
 // and the control events that those depend on. Stage.observeAuthorizedGrant adds other servers' current grants.
 func (r *Room) storeEvent(stored *event.Event, source graph.Source) {
 	r.table.GetWrites().PutEvent(r.Hash, stored)
+	if stored.Stream.Class == event.ClassCall && stored.Stream.Origin == r.table.ServerName {
+		r.table.recentEvents.addEvent(stored, source == graph.FromLocal && len(r.ListRemoteOrigins()) > 0, r.table.Now)
+	}
 	if stored.Body.GetCreate() != nil {
 		r.table.GetWrites().SetRoomActive(r.ID, true)
 	}

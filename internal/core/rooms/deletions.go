@@ -68,7 +68,7 @@ func (t *Table) deleteRecord(view originView, membership *retention.MembershipRe
 	room, isLive := store.HashRoomID(view.roomID), view.isLive(membership.ID)
 	isInOneStream, isInRanges := true, true
 	for _, key := range membership.Events {
-		t.GetWrites().DeleteEvent(room, key)
+		t.deleteEvent(view.roomID, key)
 		if membership.IsGrant {
 			store.DeleteCurrentGrant(t.GetWrites(), room, key)
 			t.Loaded[view.roomID].removeGrant(key.ID)
@@ -109,6 +109,11 @@ func (t *Table) deleteRecord(view originView, membership *retention.MembershipRe
 			t.GetWrites().DeleteExpiry(deviceKey[:])
 		}
 	}
+}
+
+func (t *Table) deleteEvent(roomID string, key store.EventKey) {
+	t.GetWrites().DeleteEvent(store.HashRoomID(roomID), key)
+	t.recentEvents.dropRoom(roomID)
 }
 
 // storeDeletion stores the Deletion of position, and logs the added ranges if the stream is this server's.
@@ -181,7 +186,7 @@ func (r *Room) DropProvisionalRanges(o *replication.Origin, marks []stream.Water
 	}
 	for _, live := range dropped {
 		r.table.dropEntry(o, live.MembershipID)
-		r.table.GetWrites().DeleteEvent(r.Hash, store.GetEventKey(live))
+		r.table.deleteEvent(r.ID, store.GetEventKey(live))
 	}
 }
 
@@ -213,7 +218,7 @@ func (t *Table) deleteJoinTimesOfEvent(deleted *event.Event) {
 // deleteEventRange deletes the stored events in the range deleted of the local stream named, with their join times.
 func (r *Room) deleteEventRange(named event.Stream, deleted stream.Range) error {
 	return r.table.Store.ScanEventRange(r.Hash, named, deleted, func(stored *event.Event) {
-		r.table.GetWrites().DeleteEvent(r.Hash, store.GetEventKey(stored))
+		r.table.deleteEvent(r.ID, store.GetEventKey(stored))
 		r.removeGrant(stored.ID)
 		if stored.Body.GetCallLeave() != nil {
 			r.table.deleteJoinTimesOfEvent(stored)
@@ -247,7 +252,7 @@ func (t *Table) DeleteRecords(batch retention.Batch) (kept []*retention.Membersh
 		}
 	}
 	for _, key := range batch.DisplacedEvents {
-		t.GetWrites().DeleteEvent(store.HashRoomID(batch.RoomID), key)
+		t.deleteEvent(batch.RoomID, key)
 	}
 	for position, added := range ranges {
 		position.AddDeletion(added, position.CreateAnchor())

@@ -38,6 +38,12 @@ func (h roomHistory) HasEvent(candidate *event.Event) bool {
 }
 
 func (h roomHistory) ReadStream(read event.Stream, after uint64, sizeLimit int) ([]*pb.SignedEvent, int) {
+	if tail := h.table.recentEvents.findTail(h.ID, read, after); tail != nil {
+		if tail.last.IsSignaturePending {
+			h.table.Pipeline.Signer.Finish()
+		}
+		return tail.readEvents(after, sizeLimit)
+	}
 	events, size, err := h.table.GetStore().ReadStream(h.Hash, read, after, sizeLimit)
 	h.table.CheckStore(err)
 	return events, size

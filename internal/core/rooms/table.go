@@ -95,6 +95,7 @@ type Table struct {
 	timedRooms map[*Room]struct{}
 	// joiningRooms have a bootstrap that waits for replication.Machine.ConfirmBootstrap.
 	joiningRooms  map[*Room]struct{}
+	recentEvents  recentEvents
 	GuestRecords  GuestRecords
 	TimeReference retention.TimeReference
 	// Request is the API request that the core is attempting.
@@ -198,6 +199,7 @@ func (t *Table) MarkAllDirty() {
 }
 
 func (t *Table) UnloadIdleRooms() {
+	t.recentEvents.dropOldEvents(t.Now)
 	for _, r := range t.Loaded {
 		if t.isIdle(r) {
 			t.UnloadRoom(r)
