@@ -36,12 +36,12 @@ func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) err
 	if err != nil {
 		return err
 	}
-	if reason, eventID := r.findLeave(id); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
-		m.acknowledge(s, requestID, eventID[:], true)
-		return nil
-	}
-	// A leave is recorded even without its join, which may be delayed on an older connection.
-	if !isLive {
+	if !isLive { // A live membership has no leave, so its hang-up reads nothing.
+		if reason, eventID := r.findLeave(id); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			m.acknowledge(s, requestID, eventID[:], true)
+			return nil
+		}
+		// A leave is recorded even without its join, which may be delayed on an older connection.
 		if err := m.admitUnjoinedLeave(s); err != nil {
 			return err
 		}
