@@ -89,11 +89,9 @@ func (e requestHost) RunWithRosters(ctx context.Context, selection rooms.Selecti
 		var changed <-chan struct{}
 		err := e.updateWhenIdle(ctx, controlLane, func() error {
 			request.ArrivedAt = cmp.Or(request.ArrivedAt, e.loop.Now)
-			if hasAdopted, err := e.rooms.Deferred.RequireSelected(selection); err != nil || hasAdopted {
-				changed = e.loop.Pipeline.GetReleased() // The next finalisation publishes the rooms.
+			if err := e.rooms.Deferred.RequireSelected(selection); err != nil {
 				return err
 			}
-			changed = nil
 			isComplete := e.recovery.IsServing()
 			for r := range e.calls.ListAbsentRooms() {
 				isComplete = isComplete && (!selection.Includes(r.ID) || e.rooms.Loaded[r.ID].RequireRoster(false) == nil)

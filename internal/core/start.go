@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -30,8 +29,10 @@ const (
 	urgencyCheckInterval = limits.LeaseDelay - urgentLeaseAge
 	// urgentRenewalAge is the same for another server's renewal, since its entries expire only in an adopted room.
 	urgentRenewalAge = limits.EntryTTL - limits.MaxSilence/2
-	// adoptionScheduleStart is the time after a takeover's start from which the adoption aims at call.AdoptionDeadline.
-	adoptionScheduleStart = 1500 * time.Millisecond
+	// The urgent rooms are adopted between these times after a takeover's start, at the latest. Other servers' members are confirmed
+	// only in adopted rooms (P5), and streams of many rosters wait for them (P3). The other rooms follow until adoptionDeadline.
+	urgentAdoptionStart, urgentAdoptionDeadline = 1500 * time.Millisecond, 5 * time.Second
+	adoptionDeadline                            = limits.ConvergenceTimeout
 )
 
 // listDeferredRooms returns them in the order of their adoption, or nil if the engine has stopped.
@@ -55,7 +56,11 @@ func (e *Engine) adoptRooms(rooms []preload.Room) error {
 // isAdoptionDue reports whether the adoption runs a task although another lane has a task. At first the loop belongs to the
 // resumes and joins that the failover has held up. Then the adoption keeps to a schedule, with up to half of the loop.
 func (e *Engine) isAdoptionDue() bool {
-	remainingShare := float64(call.AdoptionDeadline-e.loop.Now.Sub(e.options.StartedAt)) / float64(call.AdoptionDeadline-adoptionScheduleStart)
+	start, deadline := urgentAdoptionDeadline, adoptionDeadline
+	if e.rooms.Deferred.HasUrgentRoom() {
+		start, deadline = urgentAdoptionStart, urgentAdoptionDeadline
+	}
+	remainingShare := float64(deadline-e.loop.Now.Sub(e.options.StartedAt)) / float64(deadline-start)
 	return e.rooms.Deferred.GetRemainingShare() > remainingShare && e.loop.Now.Sub(e.adoptedAt) >= maxTaskDuration
 }
 
@@ -125,27 +130,39 @@ func (e *Engine) completeTakeover() {
 		}
 	}
 	rooms := listDeferredRooms(e)
+	urgentCount := len(rooms)
+	for urgentCount > 0 && rooms[urgentCount-1].IsLocal() {
+		urgentCount--
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	checkedRooms := slices.Clone(rooms)
-	e.takeover.Go(func() { adoptUrgentRooms(ctx, e, checkedRooms) })
+	e.takeover.Go(func() { adoptExpiringRooms(ctx, e, checkedRooms) })
 	if e.options.AdoptionDelay > 0 {
 		isDue := make(chan struct{})
 		defer clock.AfterFunc(e.options.Clock, e.options.AdoptionDelay, func() { close(isDue) })()
 		_ = e.waitForSignal(context.Background(), isDue) // adoptRooms reports a stop.
 	}
-	if e.adoptRooms(rooms) == nil && !e.hasStopped() {
-		e.options.Logger.Info("all rooms have been adopted", "duration", e.options.Clock.Now().Sub(e.options.StartedAt).Round(time.Millisecond), e.options.Metrics.describeLaneDurations())
+	adoptAndLog := func(part []preload.Room, message string) {
+		if e.adoptRooms(part) == nil && !e.hasStopped() {
+			e.options.Logger.Info(message, "duration", e.options.Clock.Now().Sub(e.options.StartedAt).Round(time.Millisecond), e.options.Metrics.describeLaneDurations())
+		}
 	}
+	adoptAndLog(rooms[:urgentCount], "the shared and changed rooms have been adopted")
+	adoptAndLog(rooms[urgentCount:], "all rooms have been adopted")
 }
 
-// adoptUrgentRooms adopts each deferred room before a member of it is due for its removal (P2), however long the background
+// adoptExpiringRooms adopts each deferred room before a member of it is due for its removal (P2), however long the background
 // takes. It begins with rooms, and returns when ctx ends.
-func adoptUrgentRooms(ctx context.Context, e *Engine, rooms []preload.Room) {
+func adoptExpiringRooms(ctx context.Context, e *Engine, rooms []preload.Room) {
 	for {
 		nextCheckAt := e.options.Clock.Now().Add(urgencyCheckInterval)
 		rooms = slices.DeleteFunc(rooms, func(room preload.Room) bool { return ctx.Err() != nil || !e.hasUrgentEntry(room) })
-		if e.adoptRoomGroup(controlLane, rooms) != nil || e.options.Clock.Sleep(ctx, nextCheckAt.Sub(e.options.Clock.Now())) != nil {
+		if e.adoptRoomGroup(controlLane, rooms) != nil || ctx.Err() != nil {
+			return
+		}
+		_ = e.update(func() error { e.rooms.Deferred.MarkLeasesChecked(); return nil }) // The next adoption reports a stop.
+		if e.options.Clock.Sleep(ctx, nextCheckAt.Sub(e.options.Clock.Now())) != nil {
 			return
 		}
 		rooms = listDeferredRooms(e)

@@ -85,6 +85,12 @@ func (e *Entry) IsListed() bool { return e.isShown && !e.isUnlisted }
 // WasListed returns IsListed as of the last TakeChanges.
 func (e *Entry) WasListed() bool { return e.wasListed }
 
+// MarkListed sets WasListed of an entry that has had no Change, because the API has shown it by other means.
+func (e *Entry) MarkListed() {
+	e.wasListed = true
+	e.Origin.roster.markDirty(e)
+}
+
 // IsUnconfirmed reports whether the confirmations of the entry's origin leave it out.
 func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed || e.isSuspect }
 
@@ -98,7 +104,7 @@ func (e *Entry) IsWithheld() bool { return e.isWithheld }
 func (e *Entry) GetHiddenReason() pb.LeaveReason { return e.hiddenReason }
 
 func (e *Entry) markUpdated() {
-	if e.isPublished {
+	if e.isPublished || e.wasListed {
 		e.isUpdated = true
 		e.Origin.roster.markDirty(e)
 	}
@@ -201,10 +207,8 @@ func (r *Roster) TakeChanges() []Change {
 	for _, entry := range r.dirtyEntries {
 		change := Change{Entry: entry, IsListingChange: entry.IsListed() != entry.wasListed}
 		switch {
-		case entry.isShown && !entry.isPublished:
-			changes = append(changes, change)
-		case entry.isShown && entry.isUpdated:
-			change.IsUpdate = true
+		case entry.isShown && (!entry.isPublished || entry.isUpdated):
+			change.IsUpdate = entry.isUpdated
 			changes = append(changes, change)
 		case !entry.isShown && entry.isPublished:
 			change.LeaveReason, change.ConfirmedAt = entry.hiddenReason, entry.hiddenConfirmedAt

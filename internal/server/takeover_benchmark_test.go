@@ -52,6 +52,7 @@ const (
 	takeoverWarmUp    = 12 * time.Second
 	takeoverDuration  = 8 * time.Second
 	sampledRoomStride = 50
+	adoptionMessage   = "all rooms have been adopted"
 )
 
 // BenchmarkTakeover cuts the power of the leader of three voters. The devices
@@ -437,7 +438,10 @@ func (f *takeoverFixture) measureTakeover() {
 		reportDuration(latencies[len(latencies)-1], "join-max")
 	}
 	observers.Wait()
-	for name, message := range map[string]string{"elected": "this node leads", "gap": "confirmations have resumed", "adopted": "all rooms have been adopted"} {
+	f.waitUntil("every room is adopted", func() bool {
+		return slices.ContainsFunc(f.followers, func(n *takeoverNode) bool { _, isLogged := n.loggedAt.Load(adoptionMessage); return isLogged })
+	})
+	for name, message := range map[string]string{"elected": "this node leads", "gap": "confirmations have resumed", "shared-adopted": "the shared and changed rooms have been adopted", "adopted": adoptionMessage} {
 		var duration time.Duration
 		for _, n := range f.followers {
 			if loggedAt, isLogged := n.loggedAt.Load(message); isLogged {

@@ -1,12 +1,16 @@
 package simulation
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // P2: the lease is not yet urgent at the takeover.
@@ -35,5 +39,59 @@ func TestEntryOfALostServerExpiresInTimeDuringALongAdoption(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// P3: there are more rooms than a request adopts by itself.
+func TestStreamsListLocalRoomsBeforeTheirAdoption(t *testing.T) {
+	const roomCount, adoptionDelay = 70, 20 * time.Second
+	simulateNodesWith(t, Options{AdoptionDelay: adoptionDelay}, func(f *nodeFixture) {
+		var locals []*device
+		for index := range roomCount {
+			f.createRoom()
+			locals = append(locals, f.startDevice(deviceOptions{nodeIndex: 1, id: fmt.Sprint("local", index), isListener: true}).waitJoined())
+			time.Sleep(200 * time.Millisecond) // The rooms' creator has a rate limit.
+		}
+		time.Sleep(2 * time.Second)
+		f.nodes[0].CutPower()
+		time.Sleep(2 * time.Second)
+		ctx, cancel := context.WithTimeout(f.Context(), adoptionDelay+limits.ConvergenceTimeout)
+		defer cancel()
+		requestedAt, admin := time.Now(), f.newNodeServices(2, f.GetEndpoint(serverA).AdminToken).Admin
+		stream, err := admin.WatchRosters(ctx, &pb.WatchRostersRequest{IncludesUpdates: true})
+		f.requireNoError(err)
+		defer stream.Close()
+		if !stream.Receive() {
+			f.Fatal(stream.Err())
+		}
+		if count, delay := len(stream.Msg().Changes), time.Since(requestedAt); count != roomCount+len(f.devices) || delay > time.Second {
+			f.Fatalf("the first response had %d members after %v, expected %d within 1s", count, delay, roomCount+len(f.devices))
+		}
+		creator := f.watchRoomList(serverA, creatorName, f.newNodeServices(2, f.issueToken(serverA, creatorName)))
+		requireCallSize := func(expected int) {
+			f.waitUntil(2*time.Second, func() error {
+				listed, err := creator.getList()
+				if !slices.ContainsFunc(listed, func(room client.MyRoom) bool { return room.ID == f.roomID && room.CallSize == expected }) {
+					return fmt.Errorf("the last room has no call of %d in %v (error %w)", expected, listed, err)
+				}
+				return nil
+			})
+		}
+		requireCallSize(1)
+		locals[roomCount-1].hangUp()
+		requireCallSize(0)
+		_, err = locals[0].Update(ctx, true, nil)
+		f.requireNoError(err)
+		var changes []string
+		for stream.Receive() {
+			for _, change := range stream.Msg().Changes {
+				changes = append(changes, fmt.Sprint(change.DeviceId, " ", change.LeaveReason, " ", change.IsUpdate))
+			}
+		}
+		if expected := []string{"local69 LEAVE_REASON_HANG_UP false", "local0 LEAVE_REASON_UNSPECIFIED true"}; !slices.Equal(changes, expected) {
+			f.Errorf("the later changes are %q, expected %q", changes, expected)
+		}
+		f.requireNoError(verifyDevices(f.devices...)())
+		f.requireSameMembership(locals[:roomCount-1]...)
 	})
 }

@@ -9,9 +9,6 @@ import (
 
 // Requests wait at their edges, whose windows keep the event loop's queue short. See journal/decisions/failures/request-window.md.
 const (
-	// AdoptionDeadline is the time after a takeover's start by which its rooms should be adopted. Other servers' members are confirmed
-	// only in adopted rooms (P5), and streams of all rosters wait for the last one (P3).
-	AdoptionDeadline = 5 * time.Second
 	// The hint of a shed rejoin is a quarter of its age, within these bounds. An edge of release 0.4 passes each retry on at once.
 	minRejoinRetryDelay, maxRejoinRetryDelay = 250 * time.Millisecond, 2 * time.Second
 )

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -55,7 +56,7 @@ func TestResumeIsAnsweredEarlyForAsLongAsItsRoomIsDeferred(t *testing.T) {
 	s, deferred := startTakeover(t)
 	s.options.Deferred, s.options.LeaseReplica = unchangedRoom{deferred}, unchangedRoom{deferred}
 	s.edge.digests = &pb.RosterDigests{Sums: map[string]uint64{roomID: 0}}
-	s.SetTime(s.now.Add(AdoptionDeadline))
+	s.SetTime(s.now.Add(limits.ConvergenceTimeout))
 	s.sendJoin(11, 1, true)
 	if s.expectLines("to 11: attached"); deferred.isAdopted {
 		t.Error("the resume has adopted its room")

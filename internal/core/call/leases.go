@@ -46,7 +46,9 @@ func (m *Machine) inheritLeases(inherited *pb.LeaseUpdate) {
 	if inherited == nil {
 		return
 	}
-	m.inheritedKeepAlives = indexKeepAlives(inherited)
+	if m.inheritedKeepAlives = indexKeepAlives(inherited); m.options.LeaseReplica != nil {
+		m.inheritedKeepAlives = make(map[event.MembershipID]clock.Time, m.options.LeaseReplica.CountLeases())
+	}
 	m.inheritedAsOf, m.nodeLostAt = clock.Time(inherited.AsOfUs), m.options.StartedAt
 }
 
@@ -82,7 +84,7 @@ func (m *Machine) takeInheritedKeepAlive(id event.MembershipID) clock.Time {
 		return m.inheritedAsOf // It joined after the last update that this node got.
 	}
 	delete(m.inheritedKeepAlives, id)
-	if len(m.inheritedKeepAlives) == 0 {
+	if len(m.inheritedKeepAlives)+m.options.Deferred.Count() == 0 {
 		m.inheritedKeepAlives = nil // An emptied map keeps its capacity.
 	}
 	return keepAliveAt

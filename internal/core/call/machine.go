@@ -170,6 +170,7 @@ func New(options Options) *Machine {
 	if options.LeaseReplica != nil {
 		count := options.LeaseReplica.CountLeases()
 		m.memberships, m.membershipsOf = make(map[event.MembershipID]*membership, count), make(map[string][]*membership, count)
+		m.sessionsOf = make(map[string][]*session, count)
 	}
 	m.inheritLeases(options.InheritedLeases)
 	m.options.InheritedLeases = nil // It has an element for each membership.

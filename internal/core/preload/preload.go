@@ -5,9 +5,11 @@
 package preload
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -21,6 +23,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// reloadDelay is how long after its discarding a room is loaded again, so that a series of such writes costs one load.
 	reloadDelay = 5 * time.Second
+	// recentChangeAge exceeds the usual lag of an edge.
+	recentChangeAge = time.Second
 )
 
 // Room is an active room.
@@ -33,6 +37,12 @@ type Room struct {
 	joinRecords []*pb.JoinRecord
 	ID          string
 	Hash        store.RoomHash
+	// WasListed belongs to the run that takes the room.
+	WasListed bool
+	isLocal   bool
+	// changedAt is when the Loader saw the write of changedIn, or zero. isRecent is set only by Rooms.List.
+	changedAt clock.Time
+	isRecent  bool
 	// changedIn is the last write that the Loader has seen.
 	changedIn store.BatchPosition
 	// remoteEntryCount caches the result of CountRemoteEntries if hasRemoteEntryCount is set.
@@ -56,8 +66,18 @@ func (r *Room) CountRemoteEntries(serverName string) int {
 	return r.remoteEntryCount
 }
 
+// IsLocal reports whether the room is prepared, admits every entry, and has no event or user of another server.
+func (r *Room) IsLocal() bool { return r.isLocal }
+
 // FindEntry returns the event of a live membership, if the room is preloaded.
 func (r *Room) FindEntry(id event.MembershipID) (eventID event.ID, isFound bool) {
+	if r.Prepared != nil {
+		entries := r.Prepared.Origins[0].Entries
+		index := sort.Search(len(entries), func(index int) bool { return bytes.Compare(entries[index].ID[:], id[:]) >= 0 })
+		if index < len(entries) && entries[index].ID == id {
+			return entries[index].EventID, true
+		}
+	}
 	index, isFound := r.Stored.FindLiveEntry(id)
 	if !isFound {
 		return eventID, false
@@ -75,6 +95,8 @@ type Rooms struct {
 	JoinRecords store.JoinRecords
 	// oldest is store.RoomChanges.Oldest.
 	oldest store.BatchPosition
+	// changedAt is the greatest Room.changedAt.
+	changedAt clock.Time
 }
 
 // ListRooms returns the active rooms of a store, without graphs.
@@ -100,11 +122,12 @@ func (r Rooms) IsUnchangedSince(room *Room, position store.BatchPosition) bool {
 	return isCovered && (room.changedIn.RunID != position.RunID || room.changedIn.Number <= position.Number)
 }
 
-// List returns a copy of each room for SortByUrgency, with its ID, Graph, Prepared, live entries and open readers. Nothing changes those entries after Loader.Stop.
+// List returns a copy of each room for SortByUrgency, with its ID, Graph and live entries. Nothing changes those entries after Loader.Stop.
 func (r Rooms) List() []Room {
 	rooms := make([]Room, 0, len(r.ByID))
 	for _, listed := range r.ByID {
-		copied := Room{ID: listed.ID, Hash: listed.Hash, Graph: listed.Graph, Prepared: listed.Prepared, Stored: store.Room{LiveEntries: listed.Stored.LiveEntries, OpenReaders: listed.Stored.OpenReaders}}
+		copied := Room{ID: listed.ID, Hash: listed.Hash, Graph: listed.Graph, Stored: store.Room{LiveEntries: listed.Stored.LiveEntries}, isLocal: listed.isLocal}
+		copied.isRecent = listed.changedAt != 0 && r.changedAt.Sub(listed.changedAt) < recentChangeAge
 		if listed.changedIn.RunID == r.oldest.RunID {
 			copied.changedIn = listed.changedIn
 		}
@@ -113,15 +136,15 @@ func (r Rooms) List() []Room {
 	return rooms
 }
 
-// SortByUrgency orders a result of List. The unprepared rooms come first, since an edge may lack their last writes, and then those that
-// await an exchange with another server. Within each class the most recently changed come first, and the others are in the order of their
+// SortByUrgency orders a result of List. The recently changed rooms come first, since an edge may lack their last writes, and the local
+// ones last. Within each class the most recently changed come first, and the others are in the order of their
 // rows, in which they share blocks.
 func SortByUrgency(rooms []Room) {
 	getClass := func(room *Room) int {
 		switch {
-		case room.Prepared == nil:
+		case room.isRecent:
 			return 0
-		case len(room.Stored.OpenReaders) > 0:
+		case !room.isLocal:
 			return 1
 		}
 		return 2
@@ -198,6 +221,7 @@ func (l *Loader) applyChanges() {
 			if room.changedIn != changes.Latest {
 				room.changedIn = change.Position
 			}
+			room.changedAt, l.rooms.changedAt = now, now
 			l.preparer.discardPrepared(l.rooms, room)
 			room.applyChange(change)
 			l.preparer.scheduleRoom(room, now)

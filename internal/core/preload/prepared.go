@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -39,6 +40,8 @@ type Review struct {
 	AdmitsEveryEntry bool
 	// HasJoinedModerators is set if no local moderator is in the call as an attendee.
 	HasJoinedModerators bool
+	// HasOnlyOwnServer is set if this server is the room's only participant.
+	HasOnlyOwnServer bool
 	// Moderators and Description are both nil, or those of a pb.RoomUpdate.
 	Moderators  *pb.Moderators
 	Description *pb.RoomDescription
@@ -74,7 +77,7 @@ func (p *preparer) discardPrepared(rooms Rooms, room *Room) {
 			rooms.JoinRecords[id] = record
 		}
 	}
-	room.Prepared, room.joinRecords = nil, nil
+	room.Prepared, room.joinRecords, room.isLocal = nil, nil, false
 }
 
 // prepareRoom discards the graph if its pages cannot be read.
@@ -91,6 +94,8 @@ func (p *preparer) prepareRoom(rooms Rooms, room *Room) {
 	for index := range own {
 		room.joinRecords[index], p.roomsByMembership[own[index].ID] = rooms.JoinRecords.Take(own[index].ID), room
 	}
+	room.isLocal = prepared.Review.HasOnlyOwnServer && prepared.Review.AdmitsEveryEntry &&
+		!slices.ContainsFunc(room.Stored.Positions, func(position *stream.Position) bool { return position.Stream.Origin != p.serverName })
 	prepared.Memberships = call.PrepareMemberships(own, room.joinRecords)
 }
 

@@ -37,7 +37,7 @@ func (s MyRoomsRequests) WatchMyRooms(ctx context.Context, userID string, send f
 	checkAccess := func() error { return cmp.Or(s.rooms.CheckReady(), s.rooms.Accounts.CheckAccess(userID, "")) }
 	err := s.host.Read(ctx, func() error {
 		s.rooms.Listings.PublishCallSizes(true)
-		return cmp.Or(checkAccess(), s.rooms.Deferred.RequireNone())
+		return cmp.Or(checkAccess(), s.rooms.Deferred.RequireOnlyLocal())
 	})
 	if err != nil {
 		return err

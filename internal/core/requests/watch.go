@@ -84,6 +84,11 @@ func (s *Service) WatchRosters(ctx context.Context, request *pb.WatchRostersRequ
 		for roomID := range rooms.ListSelected(w.roomIDs, s.rooms.Loads) {
 			s.appendStoredMembers(w, response, roomID)
 		}
+		for roomID, entries := range s.rooms.Deferred.ListRosters(w.roomIDs) {
+			for index := range entries {
+				response.Changes = append(response.Changes, s.newListing(roomID, &entries[index]))
+			}
+		}
 		s.watchers.addWatcher(w)
 		released, readAt = s.rooms.Pipeline.GetReleased(), s.rooms.Now
 	})
@@ -234,7 +239,7 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 			// Only devices were shown this absent member. It is still awaited, until its resume or its leave.
 		case change.IsRemoval(), change.IsListingChange && !isListed:
 			encoded = append(encoded, s.newRosterChange(roomID, change.Entry, cmp.Or(change.LeaveReason, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)))
-		case change.IsListingChange, isListed && needsUpdates:
+		case change.IsListingChange, isListed && needsUpdates && change.IsUpdate:
 			listing := s.newListing(roomID, change.Entry)
 			listing.IsUpdate = !change.IsListingChange
 			encoded = append(encoded, listing)

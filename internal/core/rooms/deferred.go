@@ -2,6 +2,7 @@ package rooms
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
@@ -21,6 +22,7 @@ type DeferredRooms struct {
 	table        *Table
 	rooms        preload.Rooms
 	initialCount int
+	localRooms
 	// unregistered has the deferred rooms, and those whose adoption has started a load that still runs.
 	unregistered map[store.RoomHash]*preload.Room
 	// roomsByUser is enabled unless unregistered is empty. Nothing writes to those rooms, so its results stay valid for them.
@@ -36,6 +38,11 @@ type DeferredRooms struct {
 // SetRooms takes ownership of the maps of rooms.
 func (d *DeferredRooms) SetRooms(rooms preload.Rooms) {
 	d.rooms, d.unregistered, d.initialCount = rooms, rooms.ByHash, len(rooms.ByID)
+	for _, deferred := range rooms.ByID {
+		if !deferred.IsLocal() {
+			d.urgentCount++
+		}
+	}
 	if len(d.unregistered) > 0 {
 		d.roomsByUser.Enable()
 	}
@@ -76,6 +83,7 @@ func (d *DeferredRooms) HasWatermarks(roomID string, watermarks map[string][]str
 // RequireNone precedes a request that depends on the memberships or the rosters of all rooms. Its error is a *BusyError.
 func (d *DeferredRooms) RequireNone() error {
 	if d.Count() > 0 || d.hasUnpublishedRoom {
+		d.isEveryRoomUrgent = true
 		return NewBusyError(allRooms)
 	}
 	return nil
@@ -84,22 +92,27 @@ func (d *DeferredRooms) RequireNone() error {
 // maxInlineAdoptionCount bounds the rooms that one call of RequireSelected adopts.
 const maxInlineAdoptionCount = 64
 
-// RequireSelected adopts the selected rooms if they are few, and is otherwise RequireNone. With isUnpublished, the caller must
-// wait for the next finalisation.
-func (d *DeferredRooms) RequireSelected(selection Selection) (isUnpublished bool, _ error) {
+// RequireSelected precedes a read of the selected rosters. It adopts the rooms that ListRosters cannot yield if they are few, and is
+// otherwise RequireOnlyLocal.
+func (d *DeferredRooms) RequireSelected(selection Selection) error {
 	var roomIDs []string
-	for roomID := range ListSelected(selection, d.rooms.ByID) {
+	for roomID, deferred := range ListSelected(selection, d.rooms.ByID) {
+		if deferred.IsLocal() && d.hasCheckedLeases && !d.isInGracePeriod() {
+			continue
+		}
 		if roomIDs = append(roomIDs, roomID); len(roomIDs) > maxInlineAdoptionCount {
-			return false, d.RequireNone()
+			return d.RequireOnlyLocal()
 		}
 	}
 	for _, roomID := range roomIDs {
 		d.Adopt(roomID)
 	}
-	for _, r := range d.table.Replication.ListDirtyRooms() {
-		isUnpublished = isUnpublished || d.hasUnpublishedRoom && !d.table.Loaded[r.ID].IsPublished && selection.Includes(r.ID)
+	for _, dirty := range d.table.Replication.ListDirtyRooms() {
+		if r := d.table.Loaded[dirty.ID]; d.hasUnpublishedRoom && !r.IsPublished && selection.Includes(r.ID) {
+			return d.awaitFinalization(r)
+		}
 	}
-	return isUnpublished, nil
+	return nil
 }
 
 // awaitFinalization returns a *BusyError that lasts until the next finalisation.
@@ -115,8 +128,10 @@ func (d *DeferredRooms) MarkPublished() {
 	if d.hasUnpublishedRoom {
 		if d.hasUnpublishedRoom = false; d.Count() == 0 {
 			d.rooms = preload.Rooms{}
-			d.table.ResumeWaiting(allRooms)
-			d.table.Pipeline.Wake()
+			d.awaitedRoomIDs = append(d.awaitedRoomIDs, allRooms)
+		}
+		if d.urgentCount == 0 && d.table.waiting[urgentRooms] != nil {
+			d.awaitedRoomIDs = slices.Insert(d.awaitedRoomIDs, 0, urgentRooms) // Another queue may adopt a room.
 		}
 	}
 	roomIDs := d.awaitedRoomIDs
@@ -149,6 +164,7 @@ func (d *DeferredRooms) AdoptChanged(position *pb.BatchPosition) {
 	for roomID, deferred := range d.rooms.ByID {
 		if !d.rooms.IsUnchangedSince(deferred, convertPosition(position)) {
 			if roomIDs = append(roomIDs, roomID); len(roomIDs) > maxChangedRoomCount {
+				d.isEveryRoomUrgent = true
 				return
 			}
 		}
@@ -194,14 +210,18 @@ func (d *DeferredRooms) AdoptLoaded(roomID string, control *graph.Graph, stored 
 		}
 		return
 	}
-	delete(d.rooms.ByID, roomID)
+	if delete(d.rooms.ByID, roomID); !deferred.IsLocal() {
+		d.urgentCount--
+	}
 	if !errors.Is(loadErr, graph.ErrNeedsJob) {
 		d.markRegistered(deferred.Hash)
 	}
 	d.hasUnpublishedRoom = true
 	switch {
 	case control != nil:
-		t.addRoom(roomID, stored, control, deferred.Prepared).continueEarlierRun()
+		adopted := t.addRoom(roomID, stored, control, deferred.Prepared)
+		continueListing(adopted, deferred)
+		adopted.continueEarlierRun()
 		if t.waiting[roomID] != nil {
 			t.ResumeWaiting(roomID)
 		}
@@ -230,7 +250,7 @@ func (r *Room) FinishRecovery() {
 	r.lacksOwnRenewal = true
 	r.table.Replication.AskFormerServers(r.Room)
 	r.table.Replication.ResumeBootstrappingPeers(r.Room)
-	if r.table.GetPublishedRoom == nil {
+	if r.table.GetPublishedRoom == nil || len(r.ListRemoteOrigins()) == 0 {
 		return
 	}
 	r.table.Replication.InheritRoom(r.Room, r.table.GetPublishedRoom(r.ID))

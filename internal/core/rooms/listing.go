@@ -82,11 +82,16 @@ func (l *Listings) observeChanges(r *Room, changes []roomgraph.Change, mayHaveNe
 // observeRoster follows each publication of the roster of r.
 func (l *Listings) observeRoster(r *Room) {
 	if size := r.Roster.Len(); size != r.listedCallSize {
-		if l.changedSizes == nil {
-			l.changedSizes = make(map[store.RoomHash]int)
-		}
-		r.listedCallSize, l.changedSizes[r.Hash] = size, size
+		r.listedCallSize = size
+		l.setCallSize(r.Hash, size)
 	}
+}
+
+func (l *Listings) setCallSize(room store.RoomHash, size int) {
+	if l.changedSizes == nil {
+		l.changedSizes = make(map[store.RoomHash]int)
+	}
+	l.changedSizes[room] = size
 }
 
 // PublishCallSizes passes the changed sizes to Hub with the open batch. Unless isUrgent is set, it does so once in callSizeInterval.

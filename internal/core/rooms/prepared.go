@@ -1,6 +1,8 @@
 package rooms
 
 import (
+	"slices"
+
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
@@ -21,6 +23,7 @@ func ReviewPreloaded(control *graph.Graph, origins []preload.PreparedOrigin) (re
 	r.Attendees.room, r.Admissions.room, r.Stage.room = r, r, r
 	review.Moderators, review.Description = &pb.Moderators{UserIds: state.ListModerators()}, roomgraph.DescribeRoom(state)
 	review.AdmitsEveryEntry, review.HasJoinedModerators = !hasStageSetting(r.GetSettings()), true
+	review.HasOnlyOwnServer = slices.Equal(state.ListServers(), []string{origins[0].ServerName})
 	for index, origin := range origins {
 		reviewed := r.Roster.AddOrigin(&roster.Source{Name: origin.ServerName})
 		if index == 0 {

@@ -42,6 +42,8 @@ type Room struct {
 	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
 	suspectingServers []string
 	listedRoom
+	// earlyListedEntries is nil, or the room's part of DeferredRooms.ListRosters until the first publication.
+	earlyListedEntries []roster.Entry
 	// IsPublished is set once a finalisation has told the edges of the roster.
 	IsPublished bool
 	// lacksOwnRenewal is set from FinishRecovery until the next finalisation, whose renewal first shows the own entries.
@@ -80,6 +82,9 @@ func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster
 		r.IsPublished = true
 		r.Stage.Refresh()
 		changes := r.Roster.TakeChanges()
+		if removals := takeEarlyRemovals(r); len(removals) > 0 {
+			notifyWatchers(r.ID, removals)
+		}
 		notifyWatchers(r.ID, changes)
 		r.table.Listings.observeRoster(r)
 		r.table.Calls.PublishRoom(r.Call, append(changes, entryDecider{r}.decideEntries()...), r.TakeOriginChanges())
