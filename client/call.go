@@ -205,7 +205,9 @@ func newEntry(isSender bool, applicationData []byte) (*pb.Update, error) {
 func (c *Call) WaitJoined(ctx context.Context) (Receipt, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.waitUntil(ctx, func() bool { return c.membership != nil && c.membership.receipt != nil && len(c.membership.held) == 0 }); err != nil {
+	if err := c.waitUntil(ctx, func() bool {
+		return c.membership != nil && c.membership.receipt != nil && !c.membership.held.hasLateMember()
+	}); err != nil {
 		return Receipt{}, fmt.Errorf("join %s: %w", c.roomID, err)
 	}
 	return c.membership.receipt.clone(), nil
@@ -347,7 +349,7 @@ func (c *Call) computeState(now clock.Time) State {
 	state := State{Phase: Joined, IsMuted: c.membership.ring.IsSender() && now >= validUntil}
 	if !isHealthy || !c.isSynchronized && !c.isMoving() {
 		state.Phase, state.Err = Reconnecting, cmp.Or(err, c.lastRefusal)
-	} else if len(c.membership.held) > 0 {
+	} else if c.membership.held.hasLateMember() {
 		state.Phase, state.Err = Reconnecting, errLateFrames
 	}
 	return state

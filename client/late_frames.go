@@ -27,45 +27,76 @@ type heldMember struct {
 	member *pb.Member
 	// keys has the latest short key records from member.
 	keys [][]byte
+	// isLate is set if the frame of member was late, and no recent one has confirmed any origin since.
+	isLate bool
 }
 
 // heldMembers has, by handle, the members that the server has added and that may have left over limits.RosterFreshness ago (P3).
-// They are not in the roster until a confirmation rules that out. See "Dating" in proto/README.md.
+// They are not in the roster until a later frame rules that out. See "Dating" in proto/README.md.
 type heldMembers map[uint32]heldMember
 
-// selectMembers returns the members to apply now, and the key records of those that were held. It holds the others of listed.
-// listed and confirmations are from one snapshot or delta, whose removals must have been deleted from h.
-func (h *heldMembers) selectMembers(listed []*pb.Member, confirmations []*pb.Confirmation, isInRoster func(*pb.Member) bool,
-	dating clock.Dating, now clock.Time) (selected []*pb.Member, keys []byte) {
-	isRecent := now.Sub(dating.WrittenAt) <= maxFrameAge
-	if isRecent && len(*h) == 0 {
-		return listed, nil
+// rosterMessage is a snapshot or a delta.
+type rosterMessage interface {
+	GetMembers() []*pb.Member
+	GetConfirmations() []*pb.Confirmation
+	GetAges() []*pb.RosterAge
+}
+
+// selectMembers returns the members to apply now, and the key records of those that were held. It holds the other members of
+// message, whose removals must have been deleted from h.
+func (h *heldMembers) selectMembers(message rosterMessage, isInRoster func(*pb.Member) bool, dating clock.Dating, now clock.Time) (selected []*pb.Member, keys []byte) {
+	frameAge := now.Sub(dating.WrittenAt)
+	isRecent := frameAge <= maxFrameAge
+	var isOutdated map[uint32]bool
+	for _, age := range message.GetAges() {
+		if frameAge+time.Duration(age.AgeMs)*time.Millisecond > limits.RosterFreshness {
+			if isOutdated == nil {
+				isOutdated = map[uint32]bool{}
+			}
+			isOutdated[age.Origin] = true
+		}
 	}
-	// A recent frame without a recent confirmation can come from a node whose rosters are old.
+	if isRecent && isOutdated == nil && len(*h) == 0 {
+		return message.GetMembers(), nil
+	}
+	// A recent frame without a recent confirmation can come from a node of release 0.4 whose rosters are old.
 	isRosterRecent, isConfirmed := false, map[uint32]bool{}
-	for _, confirmation := range confirmations {
+	for _, confirmation := range message.GetConfirmations() {
 		age := now.Sub(dating.ConvertTime(clock.Time(confirmation.ConfirmedAtUs)))
 		isRosterRecent, isConfirmed[confirmation.Origin] = isRosterRecent || age <= maxFrameAge, age <= limits.RosterFreshness
 	}
 	if *h == nil {
 		*h = heldMembers{}
 	}
-	for _, member := range listed {
-		if held := (*h)[member.Handle]; isRecent || isConfirmed[member.Origin] || isInRoster(member) {
+	for _, member := range message.GetMembers() {
+		if held := (*h)[member.Handle]; isRecent && !isOutdated[member.Origin] || isConfirmed[member.Origin] || isInRoster(member) {
 			selected, keys = append(selected, member), append(keys, slices.Concat(held.keys...)...)
 			delete(*h, member.Handle)
 		} else {
-			(*h)[member.Handle] = heldMember{proto.CloneOf(member), held.keys}
+			(*h)[member.Handle] = heldMember{member: proto.CloneOf(member), keys: held.keys, isLate: !isRecent}
 		}
 	}
 	for handle, held := range *h {
-		if isRosterRecent || isConfirmed[held.member.Origin] {
+		if isRosterRecent && !isOutdated[held.member.Origin] || isConfirmed[held.member.Origin] {
 			selected, keys = append(selected, held.member), append(keys, slices.Concat(held.keys...)...)
 			delete(*h, handle)
+		} else if isRosterRecent && held.isLate {
+			held.isLate = false
+			(*h)[handle] = held
 		}
 	}
 	slices.SortFunc(selected, func(a, b *pb.Member) int { return cmp.Compare(a.Handle, b.Handle) })
 	return selected, keys
+}
+
+// hasLateMember reports whether the device's own connection keeps a member out of the roster. Another server's delay does not count (P5).
+func (h heldMembers) hasLateMember() bool {
+	for _, held := range h {
+		if held.isLate {
+			return true
+		}
+	}
+	return false
 }
 
 // holdKeys copies the records of held members. The server does not repeat them, since the device acknowledges every record.
@@ -76,7 +107,8 @@ func (h heldMembers) holdKeys(records []byte) {
 	for record := range keyrecord.ListRecords(records) {
 		if held, isHeld := h[record.Handle]; isHeld {
 			held.keys = append(held.keys, record.AppendTo(nil))
-			h[record.Handle] = heldMember{held.member, held.keys[max(len(held.keys)-maxHeldKeyCount, 0):]}
+			held.keys = held.keys[max(len(held.keys)-maxHeldKeyCount, 0):]
+			h[record.Handle] = held
 		}
 	}
 }

@@ -40,7 +40,7 @@ func TestRandomDelaysAddNoMemberThatHasLeft(t *testing.T) {
 				listed, confirmations = []*pb.Member{{Handle: handle, Origin: 2}}, []*pb.Confirmation{{Origin: 2, ConfirmedAtUs: int64(confirmedAt)}}
 			}
 			dating := clock.Dating{WrittenAt: writtenAt, PeerSentAt: writtenAt}
-			selected, keys := held.selectMembers(listed, confirmations, func(member *pb.Member) bool { return roster[member.Handle] }, dating, now)
+			selected, keys := held.selectMembers(&pb.RosterDelta{Members: listed, Confirmations: confirmations}, func(member *pb.Member) bool { return roster[member.Handle] }, dating, now)
 			for _, member := range selected {
 				if delay, age := now.Sub(leftAt[member.Handle]), now.Sub(writtenAt); delay > limits.RosterFreshness || age > limits.RosterFreshness {
 					t.Fatalf("member %d was added %v after its leave, at a frame of the age %v", member.Handle, delay, age)
@@ -87,4 +87,30 @@ func TestStandingDelayHoldsOnlyAdditions(t *testing.T) {
 	checkRoster()
 	deliverDelta(0, &pb.RosterDelta{Confirmations: confirmations})
 	checkRoster("@user4:b.test")
+}
+
+// P3, P5, P6: origin 2 is 6 s old, while the frames and the home server's confirmations are recent.
+func TestOutdatedOriginHoldsOnlyItsNewMembers(t *testing.T) {
+	call := newOfflineCall(t)
+	newMember := func(handle int, origin uint32) *pb.Member {
+		member := newDelta(handle, 1).GetDelta().Members[0]
+		member.Origin = origin
+		return member
+	}
+	expectRoster := func(message *pb.ServerMessage, expectedCount int) {
+		t.Helper()
+		if err := deliverMessage(call, message); err != nil || len(call.GetRoster()) != expectedCount || call.membership.held.hasLateMember() {
+			t.Fatalf("the roster is %v with the error %v, expected %d members and no late one", call.GetRoster(), err, expectedCount)
+		}
+	}
+	wrapDelta := func(delta *pb.RosterDelta) *pb.ServerMessage {
+		return &pb.ServerMessage{Body: &pb.ServerMessage_Delta{Delta: delta}}
+	}
+	confirmations, ages := []*pb.Confirmation{{Origin: 1, ConfirmedAtUs: 1}}, []*pb.RosterAge{{Origin: 2, AgeMs: 6000}}
+	known, held, local := newMember(2, 2), newMember(3, 2), newMember(4, 1)
+	expectRoster(wrapDelta(&pb.RosterDelta{Members: []*pb.Member{known}}), 2)
+	snapshot := &pb.RosterSnapshot{Members: []*pb.Member{newOwnMember(call, true), known, held, local}, Confirmations: confirmations, Ages: ages}
+	expectRoster(&pb.ServerMessage{Body: &pb.ServerMessage_Snapshot{Snapshot: snapshot}}, 3)
+	expectRoster(wrapDelta(&pb.RosterDelta{Confirmations: confirmations, Ages: ages}), 3)
+	expectRoster(wrapDelta(&pb.RosterDelta{Confirmations: confirmations}), 4)
 }

@@ -150,7 +150,7 @@ func (c *Call) publishChange(change RosterChange) {
 func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating clock.Dating) error {
 	own := c.membership
 	own.held = nil
-	snapshot.Members, _ = own.held.selectMembers(snapshot.Members, snapshot.Confirmations, c.isInRoster, dating, now)
+	snapshot.Members, _ = own.held.selectMembers(snapshot, c.isInRoster, dating, now)
 	update, err := c.decodeUpdate(snapshot.Members, snapshot.Confirmations, dating)
 	if err = cmp.Or(err, own.checkSummary(snapshot.IsSummary, update.Members)); err != nil {
 		return fmt.Errorf("snapshot: %w", err)
@@ -167,9 +167,13 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 		return errors.New("snapshot: it lacks the device's own membership")
 	}
 
+	omissionReason := pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	if snapshot.IsSummary { // It also omits the listeners that are still in the call.
+		omissionReason = pb.LeaveReason_LEAVE_REASON_OUT_OF_VIEW
+	}
 	for entry := range own.ring.ListMembers() {
 		if _, isListed := listed[entry.ID]; !isListed {
-			c.publishRemoval(entry, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED, 0)
+			c.publishRemoval(entry, omissionReason, 0)
 		}
 	}
 	for index, entry := range update.Members {
@@ -225,7 +229,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 			}}})
 		}
 	}
-	members, heldKeys := own.held.selectMembers(delta.Members, delta.Confirmations, c.isInRoster, dating, now)
+	members, heldKeys := own.held.selectMembers(delta, c.isInRoster, dating, now)
 	update, err := c.decodeUpdate(members, delta.Confirmations, dating)
 	if err = cmp.Or(err, own.checkSummary(own.summaryCount != 0, update.Members)); err != nil {
 		return fmt.Errorf("delta: %w", err)

@@ -72,3 +72,18 @@ func TestLatePageIsDropped(t *testing.T) {
 		}
 	}
 }
+
+// P3: the omitted member may be a listener that speaks again.
+func TestSummarySnapshotReportsNoDeparture(t *testing.T) {
+	call := newOfflineCall(t)
+	var reasons []pb.LeaveReason
+	call.observer.RosterChanged = func(change RosterChange) {
+		if change.Kind == MemberRemoved {
+			reasons = append(reasons, change.Reason)
+		}
+	}
+	err := errors.Join(deliverMessage(call, newDelta(2, 1)), deliverMessage(call, newSummary(newOwnMember(call, false))))
+	if err != nil || len(reasons) != 1 || reasons[0] != pb.LeaveReason_LEAVE_REASON_OUT_OF_VIEW {
+		t.Errorf("the removals have the reasons %v with the error %v, expected OUT_OF_VIEW", reasons, err)
+	}
+}

@@ -70,7 +70,7 @@ type RosterChange struct {
 	Kind   ChangeKind
 	Member Member
 	// Reason is set for MemberRemoved. It is UNSPECIFIED if the member left while the device was
-	// disconnected, and OUT_OF_VIEW if it has left only a summary.
+	// disconnected, and OUT_OF_VIEW if it has left a summary and may still be in the call.
 	Reason pb.LeaveReason
 }
 

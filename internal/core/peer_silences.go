@@ -6,6 +6,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/loopstate"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
@@ -50,6 +51,8 @@ func (w *silenceWriter) advanceSilences(e *Engine) {
 		if isExpected := p.GetSharedRoomCount() > 0; isExpected || len(e.rooms.Loads)+e.rooms.Deferred.Count() == 0 {
 			e.outages.SetExpected(p.Name, isExpected && e.options.Directory.IsActive(p.Name), e.loop.Now)
 		}
+		roundTrip, hasWaitingEvents := federation.GetEventDelays(e.ensurePeer(p.Name).link)
+		e.replication.UpdateCutOff(p, e.outages, roundTrip, hasWaitingEvents)
 	}
 	if e.loop.Pipeline.GetSyncDuration(e.loop.Now) >= silenceResolution {
 		// On a slow disk these writes would delay every renewal. The stored value expires meanwhile.

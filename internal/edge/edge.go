@@ -96,6 +96,8 @@ type server struct {
 	// isOverloaded is its hint to slow the joins of shared rooms, and joinAt the clock.Time of the next one.
 	isOverloaded atomic.Bool
 	joinAt       atomic.Int64
+	// isCutOff is that of the last ServerRenewal.
+	isCutOff atomic.Bool
 	// silentRooms has, as keys, the IDs of the rooms in which origin.silentSince may be set.
 	silentRooms sync.Map
 }

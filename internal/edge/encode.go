@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -20,6 +21,9 @@ const (
 
 	// Only a summary has these. memberCountField is in both messages.
 	snapshotIsSummaryField, memberCountField, deltaDepartedPrefixesField, deltaDepartureProofsField protowire.Number = 7, 8, 9, 10
+
+	// agesField is in both messages.
+	agesField protowire.Number = 260
 )
 
 func describeMember(described *member) *pb.Member {
@@ -58,21 +62,22 @@ func (r *room) appendConfirmation(body []byte, field protowire.Number, o *origin
 }
 
 // appendSnapshotEnd appends the fields that follow the confirmations.
-func (r *room) appendSnapshotEnd(body []byte, own *outbox) []byte {
+func (r *room) appendSnapshotEnd(body []byte, own *outbox, now clock.Time) []byte {
+	body = own.appendAges(body, now)
 	body = wire.AppendBytes(body, snapshotVersionField, wire.Encode(&pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}))
 	return wire.AppendVarint(body, snapshotKeepAliveField, own.takeKeepAliveTime(true))
 }
 
-func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
+func (r *room) appendSnapshot(frame *frameBuffer, own *outbox, now clock.Time) {
 	if own.followsSummary() {
-		r.appendSummarySnapshot(frame, own)
+		r.appendSummarySnapshot(frame, own, now)
 		return
 	}
 	body := frame.scratch[:0]
 	for _, listed := range r.byHandle {
 		body = wire.AppendBytes(body, snapshotMembersField, listed.member.encoded)
 	}
-	body = r.appendSnapshotEnd(r.appendConfirmations(body, snapshotConfirmationsField, 0), own)
+	body = r.appendSnapshotEnd(r.appendConfirmations(body, snapshotConfirmationsField, 0), own, now)
 	frame.appendBody(snapshotField, body)
 	frame.scratch, frame.kind = body, writeSnapshot
 }
@@ -80,9 +85,9 @@ func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
 // appendDifference appends the delta from the version of own to the current one. The change log must reach back to
 // that version. All removals precede the confirmations, so that no confirmation covers a member that the device
 // wrongly lists as present.
-func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirmations bool) {
+func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirmations bool, now clock.Time) {
 	if own.followsSummary() {
-		r.appendSummaryDifference(frame, own, needsAllConfirmations)
+		r.appendSummaryDifference(frame, own, needsAllConfirmations, now)
 		return
 	}
 	changes := r.listChanges(own.version)
@@ -91,15 +96,19 @@ func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirm
 		return !logged.listing.isRemoved && logged.listing.addedVersion <= own.version && logged.listing.movedVersion > own.version
 	}) {
 		frame.appendBody(deltaField, body)
-		r.appendSnapshot(frame, own)
+		r.appendSnapshot(frame, own, now)
 		return
 	}
+	removalsSize := len(body)
 	body = appendMembers(body, changes, 0)
 	confirmedVersion := own.version
 	if needsAllConfirmations || own.isResuming {
 		confirmedVersion = 0
 	}
 	body = r.appendConfirmations(body, deltaConfirmationsField, confirmedVersion)
+	if len(body) > removalsSize {
+		body = own.appendAges(body, now)
+	}
 	if len(body) == 0 && confirmedVersion != 0 && len(changes) == 0 && !own.lease.isLagging() {
 		return
 	}

@@ -228,6 +228,7 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 			renewed.signedRenewal.Store(renewal.SignedRenewal)
 		}
 		renewed.isOverloaded.Store(renewal.IsOverloaded)
+		renewed.isCutOff.Store(renewal.IsCutOff)
 		renewed.applyProtocol(renewal, e.options.Clock.Now())
 		e.pushAwaitedConfirmations(renewed)
 	}

@@ -37,6 +37,8 @@ type outbox struct {
 	activeAt, createdAt clock.Time
 	// attachedAt is the latest attachment, if there are other edges.
 	attachedAt clock.Time
+	// connectedAt is when the present session was attached.
+	connectedAt clock.Time
 
 	// version is the roster that the device has been sent, or zero if it needs a snapshot.
 	version uint64
@@ -46,6 +48,8 @@ type outbox struct {
 	// needsAllConfirmations is set until the write that tells the device that it is a sender. Its first key goes only to
 	// the members of recently confirmed origins.
 	needsAllConfirmations bool
+	// mayHoldMembers is set if the last RosterAges included one beyond limits.SilentOriginAge.
+	mayHoldMembers bool
 	// memberCount is the last count that was written with a summary.
 	memberCount int
 	// writtenStage is what the device knows of the queue of hands.
@@ -120,7 +124,7 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 		own.version = known.GetCounter()
 	}
 	own.session, own.appliesMoves, own.activeAt, own.askedSequence = s, known != nil, now, 0
-	own.readsShortRecords, own.inbox = join.AcceptsBuckets, nil
+	own.readsShortRecords, own.inbox, own.connectedAt = join.AcceptsBuckets, nil, now
 	if own.writtenStage, r.hands.hasModerators = (stageState{}), false; join.IsResume {
 		own.writtenStage = unknownStageState
 	}
@@ -284,14 +288,14 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	}
 	switch {
 	case own.version < log.oldestVersion:
-		r.appendSnapshot(frame, own)
+		r.appendSnapshot(frame, own, now)
 	case s.needsConfirmations && r.edge.link.Load() == nil:
 		// There is no core to apply this keep-alive. A device that states no lease_age_ms dates its lease by its last
 		// confirmation, so the answer has none.
-		r.appendDifference(frame, own, false)
+		r.appendDifference(frame, own, false, now)
 		frame.appendBody(deltaField, nil)
 	default:
-		r.appendDifference(frame, own, s.needsConfirmations || own.needsAllConfirmations)
+		r.appendDifference(frame, own, s.needsConfirmations || own.needsAllConfirmations, now)
 	}
 	own.version, own.isResuming, own.needsAllConfirmations, own.dueAt, own.class = r.version, false, false, never, budget.Update
 	own.appendStageState(frame)

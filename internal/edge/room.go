@@ -77,14 +77,14 @@ type origin struct {
 	// isFollowing is set while the server's renewals apply to this room, and so advance confirmedAt.
 	confirmedAt clock.Time
 	isFollowing bool
-	// expiryDates has only what the next leader needs of the last RoomOrigin.
+	// expiryDates is from the last RoomOrigin.
 	expiryDates expiryDates
 	// linkEpoch changes when keys for the server may have been lost. It is the value that devices are told,
 	// coreEpoch is the one that the present core last sent, and relinkedAt is the time of the last change of either.
 	linkEpoch, coreEpoch uint32
 	relinkedAt           clock.Time
-	// summaryCount is the part of memberCount that room.summary lists.
-	memberCount, summaryCount int
+	// summaryCount is the part of memberCount that room.summary lists, and unconfirmedCount the part with unconfirmedOrigin.
+	memberCount, summaryCount, unconfirmedCount int
 	// hasExpiredSender is set from the expiry of a sender's entry until the next member of the server is added.
 	hasExpiredSender bool
 	// silentSince is the first confirmation since the last push that was written beyond limits.SilentOriginAge, or zero.
@@ -122,6 +122,15 @@ type member struct {
 	messageLimiters
 	// limiter counts its bundles and requests, and bundleLimiter its bundles at the rate of one pair (pair_rate.go).
 	limiter, bundleLimiter clock.Allowance
+}
+
+func (m *member) setUnconfirmed(isUnconfirmed bool) {
+	if m.isUnconfirmed {
+		m.origin.unconfirmedCount--
+	}
+	if m.isUnconfirmed = isUnconfirmed; isUnconfirmed {
+		m.origin.unconfirmedCount++
+	}
 }
 
 func newRoom(e *Edge, roomID string) *room {
@@ -246,7 +255,8 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 		return
 	}
 	isUnmute := entry.Content.IsSender && !changed.isSender
-	changed.content, changed.isSender, changed.isUnconfirmed = entry.Content, entry.Content.IsSender, entry.IsUnconfirmed
+	changed.content, changed.isSender = entry.Content, entry.Content.IsSender
+	changed.setUnconfirmed(entry.IsUnconfirmed)
 	changed.encoded = wire.Encode(describeMember(changed))
 	if own := r.outboxesByPrefix[changed.prefix]; own != nil && own.id == id {
 		own.setSender(changed.isSender, now)
@@ -273,6 +283,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	r.byName.removeMember(removed)
 	r.byPrefix.removeMember(removed)
 	removed.origin.memberCount--
+	removed.setUnconfirmed(false)
 	if removed.isSender && removal.Reason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED {
 		removed.origin.hasExpiredSender = true
 	}

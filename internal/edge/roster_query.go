@@ -89,6 +89,7 @@ func (o *outbox) fillPage(page *pb.RosterPage, query *pb.RosterQuery, now clock.
 		if page.HasMore = len(page.Members) == int(query.Limit); page.HasMore {
 			break
 		}
+		page.ListedAtUs = min(page.ListedAtUs, int64(o.getEvidenceTime(listed.origin, now)))
 		page.Members = append(page.Members, describeMember(listed))
 	}
 	return nil

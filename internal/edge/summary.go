@@ -189,6 +189,14 @@ func (r *room) expireSummary(now clock.Time) {
 
 // scheduleSummaryNews is scheduleNews for the outboxes that follow the summary.
 func (r *room) scheduleSummaryNews(news changeSummary, now clock.Time) {
+	if news.hasConfirmation {
+		for _, own := range r.outboxes[:r.summaryOutboxCount] {
+			if own.mayHoldMembers {
+				own.needsAllConfirmations = true
+				own.writeBy(r.reserveIdleTime(now), budget.Update, now)
+			}
+		}
+	}
 	isSmallCall := len(r.byHandle) <= maxSmallCallSize
 	if r.summaryOutboxCount == 0 || !news.hasSummaryChange && (!isSmallCall || !news.hasChange) {
 		return
@@ -214,7 +222,7 @@ func (r *room) appendSummaryConfirmations(body []byte, field protowire.Number) [
 	return body
 }
 
-func (r *room) appendSummarySnapshot(frame *frameBuffer, own *outbox) {
+func (r *room) appendSummarySnapshot(frame *frameBuffer, own *outbox, now clock.Time) {
 	body := wire.AppendBytes(frame.scratch[:0], snapshotMembersField, own.member.encoded)
 	listings := make([]*listing, 0, len(r.summary.listings))
 	for _, listed := range r.summary.listings {
@@ -226,7 +234,7 @@ func (r *room) appendSummarySnapshot(frame *frameBuffer, own *outbox) {
 	for _, listed := range listings {
 		body = wire.AppendBytes(body, snapshotMembersField, listed.encoded)
 	}
-	body = r.appendSnapshotEnd(r.appendSummaryConfirmations(body, snapshotConfirmationsField), own)
+	body = r.appendSnapshotEnd(r.appendSummaryConfirmations(body, snapshotConfirmationsField), own, now)
 	own.memberCount = len(r.byHandle)
 	body = wire.AppendVarint(wire.AppendVarint(body, snapshotIsSummaryField, 1), memberCountField, uint64(own.memberCount))
 	frame.appendBody(snapshotField, body)
@@ -247,7 +255,7 @@ func (v *summaryView) selectDepartures(own *outbox) (selected []departure) {
 
 // appendSummaryDifference is appendDifference for an outbox that follows the summary. A listener needs confirmations only
 // to date new members and to ask for their keys, so the others wait for a keep-alive.
-func (r *room) appendSummaryDifference(frame *frameBuffer, own *outbox, needsConfirmations bool) {
+func (r *room) appendSummaryDifference(frame *frameBuffer, own *outbox, needsConfirmations bool, now clock.Time) {
 	v := r.summary
 	changes := v.listChanges(own.version)
 	body := appendRemovals(frame.scratch[:0], changes, own.version, own.member.handle)
@@ -257,7 +265,7 @@ func (r *room) appendSummaryDifference(frame *frameBuffer, own *outbox, needsCon
 		body = wire.AppendBytes(body, deltaMembersField, own.member.encoded)
 	}
 	if needsConfirmations || own.isResuming || len(body) > removalsSize {
-		body = r.appendSummaryConfirmations(body, deltaConfirmationsField)
+		body = own.appendAges(r.appendSummaryConfirmations(body, deltaConfirmationsField), now)
 	}
 	departures, isCountChanged := v.selectDepartures(own), own.isResuming || own.memberCount != len(r.byHandle)
 	if len(body) == 0 && len(departures) == 0 && !isCountChanged && !own.lease.isLagging() {

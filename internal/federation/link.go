@@ -2,6 +2,7 @@ package federation
 
 import (
 	"errors"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -62,6 +63,22 @@ type FlowController interface {
 	// GetRestrictionBacklog returns zero unless this server is late with messages of the peer that may have a restriction. It then
 	// returns when the first of them was written. A delay of the path never makes it late.
 	GetRestrictionBacklog() (writtenAt clock.Time)
+}
+
+// GetEventDelays returns the latest round trip of link, and whether the Handler has yet to finish a message of LaneEvents. It
+// returns zero values for nil, and for a Link without a handshake.
+func GetEventDelays(link Link) (roundTrip time.Duration, hasWaitingEvents bool) {
+	s, isSession := link.(*session)
+	if !isSession {
+		return 0, false
+	}
+	lane := &s.inbound[LaneEvents]
+	lane.mutex.Lock()
+	hasWaitingEvents = len(lane.messages) > 0
+	lane.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.window.roundTrip, hasWaitingEvents
 }
 
 // GetProtocolVersion returns the LinkHello.protocol_version of the peer of link. A Link without a handshake has that of this release.

@@ -61,6 +61,10 @@ const (
 	// P3: no membership is added more than 5 s after its leave.
 	RosterFreshness = 5 * time.Second
 
+	// MaxAdditionAge is the greatest age of the evidence for a member that the API writes to a reader which lacks it.
+	// P3: the rest of RosterFreshness is for the write's transit.
+	MaxAdditionAge = RosterFreshness - 500*time.Millisecond
+
 	// KeyFreshness is the greatest age of a confirmation under which a member is sent a key. A
 	// device's view ages by KeepAliveInterval on top of RenewalInterval and the round trip.
 	KeyFreshness = 6 * time.Second

@@ -21,7 +21,7 @@ import type { LocalKey } from "./keyring/pairwise-cipher.js";
 import { smallCallSize } from "./keyring/policy.js";
 import { firstKeyTimeout } from "./keyring/policy.js";
 import type { BundlePlan } from "./keyring/sender.js";
-import { HeldMembers, maxFrameAge } from "./late-frames.js";
+import { HeldMembers, maxFrameAge, type RosterDates } from "./late-frames.js";
 import type { LobbyRoom } from "./lobby-room.js";
 import { type FindPin, Roster, type RosterRecord } from "./roster.js";
 import { decodeStageRole, emptyQueue, maySend, type StageRole } from "./stage.js";
@@ -160,7 +160,7 @@ export class Membership {
 
   /** Whether the roster lacks members because their frames were late. */
   get hasHeldMembers(): boolean {
-    return this.#held.size > 0;
+    return this.#held.hasLateMember;
   }
 
   isAttached(connection: Connection | undefined): boolean {
@@ -209,7 +209,7 @@ export class Membership {
     if (!ids.has(this.id)) throw new Error(`the server's snapshot lacks the own membership ${this.id}`);
     if (snapshot.isSummary) this.#checkSummary(members);
     this.summaryCount = snapshot.isSummary ? Math.max(snapshot.memberCount, 1) : 0;
-    this.roster.retainMembers(ids);
+    this.roster.retainMembers(ids, snapshot.isSummary);
     this.#held.clear();
     const selected = this.#selectMembers(members, snapshot, dates);
     this.ring.applySnapshot(this.#applyToRoster({ ...snapshot, removals: [] }, selected.members, dates));
@@ -394,15 +394,15 @@ export class Membership {
 
   #selectMembers(
     members: IdentifiedMember[],
-    { confirmations, removals = [] }: Pick<RosterDelta, "confirmations"> & Partial<Pick<RosterDelta, "removals">>,
+    { confirmations, ages, removals = [] }: RosterDates & Partial<Pick<RosterDelta, "removals">>,
     dates: FrameDates,
   ) {
     const now = this.options.clock.getTime();
     const removedHandles = new Set(removals.map(({ handle }) => handle));
     const isInRoster = ({ id }: IdentifiedMember) => id === this.id || this.roster.keepsMember(id, removedHandles);
-    const selected = this.#held.selectMembers(members, confirmations, isInRoster, dates, now);
+    const selected = this.#held.selectMembers(members, { confirmations, ages }, isInRoster, dates, now);
     if (
-      this.hasHeldMembers &&
+      this.#held.size > 0 &&
       now - dates.writtenAt > maxFrameAge &&
       dates.writtenAt >= this.#confirmationRequestedAt
     ) {

@@ -28,7 +28,7 @@ export type RosterChange =
   | { readonly kind: "added" | "updated"; readonly member: Member }
   /**
    * `reason` is UNSPECIFIED if the member left while the device was disconnected, or if the device is rejoining. It is
-   * OUT_OF_VIEW if the member has left only a summary.
+   * OUT_OF_VIEW if the member has left a summary, and may still be in the call.
    */
   | { readonly kind: "removed"; readonly member: Member; readonly reason: LeaveReason };
 
@@ -128,8 +128,10 @@ export class Roster {
   }
 
   /** Prepares for a snapshot: removes the members that are not in `ids`, and forgets every handle. */
-  retainMembers(ids: ReadonlySet<MembershipId>): void {
-    for (const [id, record] of this.#recordsById) if (!ids.has(id)) this.#removeRecord(record, LeaveReason.UNSPECIFIED);
+  retainMembers(ids: ReadonlySet<MembershipId>, isSummary: boolean): void {
+    // A summary also omits the listeners that are still in the call.
+    const reason = isSummary ? LeaveReason.OUT_OF_VIEW : LeaveReason.UNSPECIFIED;
+    for (const [id, record] of this.#recordsById) if (!ids.has(id)) this.#removeRecord(record, reason);
     this.#recordsByHandle.clear();
   }
 

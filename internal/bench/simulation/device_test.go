@@ -48,6 +48,7 @@ type deviceOptions struct {
 	// useLobby, if set, runs between Client.OpenLobby and the join.
 	useLobby  func(*client.Lobby)
 	onMessage func(client.Message)
+	onChange  func(client.RosterChange)
 }
 
 // device is an SDK instance that a test scripts.
@@ -112,8 +113,13 @@ func (f *fixture) startDevice(options deviceOptions) *device {
 	}
 	var err error
 	d.Call, err = d.client.StartJoin(f.roomID, client.JoinOptions{IsSender: !d.isListener, PrefersSummary: d.prefersSummary, OnMessage: d.onMessage, Observer: &client.Observer{
-		KeyReceived:   func(key client.Key) { appendLocked(&d.mutex, &d.observed.keys, key) },
-		RosterChanged: func(change client.RosterChange) { appendLocked(&d.mutex, &d.observed.changes, change) },
+		KeyReceived: func(key client.Key) { appendLocked(&d.mutex, &d.observed.keys, key) },
+		RosterChanged: func(change client.RosterChange) {
+			appendLocked(&d.mutex, &d.observed.changes, change)
+			if d.onChange != nil {
+				d.onChange(change)
+			}
+		},
 		JoinSent: func(client.MembershipID, bool) {
 			if d.onJoinSent != nil {
 				d.onJoinSent()

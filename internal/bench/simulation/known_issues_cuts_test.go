@@ -4,6 +4,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +51,21 @@ func TestRepetitionOverridesAnUnbanBehindAOneWayCut(t *testing.T) {
 		time.Sleep(limits.ConvergenceTimeout)
 		if _, err := f.newRoomClient(serverA, "target").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID}); err == nil {
 			f.Error("the user has joined after the repeated ban")
+		}
+	})
+}
+
+// P3: the two servers are connected from the heal on, which is just before the end of the stream's wait for a link.
+func TestStreamThatIsAnsweredJustAfterAHealListsNoLeaver(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		leaver := f.join(serverB, "leaver")
+		f.waitUntil(5*time.Second, f.verifyCall(f.join(serverA, "a"), leaver))
+		f.cutServer(serverB)
+		leaver.hangUp()
+		time.Sleep(6 * time.Second)
+		defer time.AfterFunc(limits.RecoveryTimeout-time.Millisecond, f.Network.HealAll).Stop()
+		if slices.Contains(f.listWatchedDevices(serverA), "leaver") {
+			f.Error("the new stream lists the leaver")
 		}
 	})
 }

@@ -55,17 +55,17 @@ func (o *Origin) describeOrigin() *pb.RoomOrigin {
 // ListRenewals returns the renewals that the edges lack, or all with isComplete.
 func (m *Machine) ListRenewals(isComplete bool) (renewals []*pb.ServerRenewal) {
 	for _, p := range m.peers {
-		if isComplete || p.ConfirmedAt != p.publishedConfirmedAt || p.ledger.Latest != p.publishedRenewal {
+		if isComplete || p.ConfirmedAt != p.publishedConfirmedAt || p.ledger.Latest != p.publishedRenewal || p.isCutOff != p.publishedIsCutOff {
 			renewals = append(renewals, &pb.ServerRenewal{
 				ServerName: p.Name, ConfirmedAtUs: int64(p.ConfirmedAt), RenewedAtUs: int64(p.RenewedAt), SignedRenewal: p.ledger.Latest, IsOverloaded: p.isOverloaded,
-				ProtocolVersion: p.ProtocolVersion, AcknowledgesKeys: p.AcknowledgesKeys,
+				ProtocolVersion: p.ProtocolVersion, AcknowledgesKeys: p.AcknowledgesKeys, IsCutOff: p.isCutOff,
 			})
 			if p == m.self {
 				own := renewals[len(renewals)-1]
 				own.ProtocolVersion, own.AcknowledgesKeys = new(uint32(limits.ProtocolVersion)), true
 			}
 		}
-		p.publishedConfirmedAt, p.publishedRenewal = p.ConfirmedAt, p.ledger.Latest
+		p.publishedConfirmedAt, p.publishedRenewal, p.publishedIsCutOff = p.ConfirmedAt, p.ledger.Latest, p.isCutOff
 	}
 	return renewals
 }

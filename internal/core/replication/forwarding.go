@@ -19,11 +19,17 @@ const forwardingDelay = 2 * limits.RedialInterval
 // that reads its links later than this lacks renewals through its own backlog, in which that leave may be waiting.
 const MaxForwardingAge = limits.RosterFreshness - time.Second
 
+// maxHistoryWait is how long forwarded renewals wait for their origin's events before this server refuses them.
+// P3: forwardingDelay or the bootstrap + 4 s + the refusal's transit < limits.ConvergenceTimeout.
+const maxHistoryWait = 4 * time.Second
+
 // forwardedRenewal is an origin's renewal that a third server has passed on. It applies between dueAt and expiresAt, once this
 // server has the origin's events up to watermarks.
 type forwardedRenewal struct {
 	forwarder        *Origin
 	dueAt, expiresAt clock.Time
+	// waitingSince is the arrival of the first of a series of renewals that have replaced each other without applying.
+	waitingSince clock.Time
 	// latestAt is the greatest of the times below.
 	latestAt clock.Time
 	// renewedAt and entryRenewedAt are the arguments of roster.Origin.ApplyForwarded.
@@ -129,7 +135,12 @@ func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.Forwarde
 	o := m.EnsureOrigin(r, name)
 	latestUs := slices.Max(append(slices.Clip(renewal.RenewedAtUs), renewal.ConfirmedAtUs))
 	creditedAt := o.Peer.ledger.CreditForwarded(renewal.SignedRenewal, dating.ConvertTime(clock.Time(latestUs)), m.now)
+	waitingSince := m.now
+	if o.forwarded != nil {
+		waitingSince = o.forwarded.waitingSince
+	}
 	o.forwarded = &forwardedRenewal{
+		waitingSince:   waitingSince,
 		forwarder:      forwarder,
 		latestAt:       creditedAt,
 		dueAt:          forwarder.Peer.linkedAt.Add(forwardingDelay),
@@ -151,11 +162,11 @@ func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.Forwarde
 	}
 }
 
-// advanceForwardedRenewals applies the renewals that are due, and reports whether any is not yet.
+// advanceForwardedRenewals applies the renewals that are due, and reports whether any still waits.
 func (m *Machine) advanceForwardedRenewals(r *Room) (isWaiting bool) {
 	for _, o := range r.ListRemoteOrigins() {
 		m.applyForwardedRenewal(o)
-		isWaiting = isWaiting || (o.forwarded != nil && m.now < o.forwarded.dueAt)
+		isWaiting = isWaiting || o.forwarded != nil
 	}
 	return isWaiting
 }
@@ -165,11 +176,15 @@ func (m *Machine) applyForwardedRenewal(o *Origin) {
 		o.forwarded = nil // The forwarder repeats it every comparisonInterval.
 	}
 	forwarded := o.forwarded
-	if forwarded == nil || m.now < forwarded.dueAt || !o.Streams.HasApplied(forwarded.watermarks) {
+	if forwarded == nil || m.now < forwarded.dueAt {
+		return
+	}
+	hasEvents := o.Streams.HasApplied(forwarded.watermarks)
+	if !hasEvents && m.now.Sub(forwarded.waitingSince) < maxHistoryWait {
 		return
 	}
 	o.forwarded = nil
-	if m.isStale(o, forwarded) || m.hasUnservableEntries(o) {
+	if !hasEvents || m.isStale(o, forwarded) || m.hasUnservableEntries(o) {
 		m.refuseForwardedRenewal(o, forwarded.forwarder)
 	} else if m.lacksRenewals(o.Peer) && (!o.Entries.IsCovered() || o.Entries.HasHiddenAbsentEntry()) {
 		m.detachOrigin(o)

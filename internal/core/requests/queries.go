@@ -12,6 +12,8 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -100,25 +102,48 @@ func (s *Service) GetRoomRoster(ctx context.Context, roomID string) (*pb.GetRost
 	})
 }
 
+// readRoster waits until each listed member has recent evidence, and fails after roomsync.MaxOutageWait (P3).
 func (s *Service) readRoster(ctx context.Context, findRoom func() (*Room, error)) (*pb.GetRosterResponse, error) {
-	response := &pb.GetRosterResponse{}
-	var incomplete error
-	err := s.readFoundRoom(ctx, findRoom, func(r *Room) {
-		incomplete, response.Entries = r.RequireRoster(true), s.listEntries(r, (*roster.Entry).IsListed)
-		for _, writer := range r.Origins {
-			for _, position := range writer.Streams {
-				if position.Complete > 0 {
-					response.Heads = append(response.Heads, bytes.Clone(position.Tip[:]))
-				}
+	for startedAt := s.rooms.Clock.Now(); ; {
+		var response *pb.GetRosterResponse
+		var incomplete error
+		var oldestName string
+		var evidenceAt clock.Time
+		err := s.readFoundRoom(ctx, findRoom, func(r *Room) {
+			oldest, at := findOldestEvidence(r.Room, startedAt, s.rooms.Now)
+			if incomplete, oldestName, evidenceAt = r.RequireRoster(true), oldest.Peer.Name, at; incomplete == nil && !isOutdated(at, s.rooms.Now) {
+				response = &pb.GetRosterResponse{Entries: s.listEntries(r, (*roster.Entry).IsListed), Heads: r.listHeads()}
+			}
+		})
+		if err = cmp.Or(err, incomplete); err != nil {
+			return nil, err
+		}
+		if response != nil {
+			sortEntries(response.Entries)
+			slices.SortFunc(response.Heads, bytes.Compare)
+		}
+		switch now := s.rooms.Clock.Now(); {
+		case response != nil && !isOutdated(evidenceAt, now):
+			return response, nil
+		case now.Sub(startedAt) >= roomsync.MaxOutageWait:
+			return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
+				"server %s is over %v behind the events of server %s, whose members may have left", s.rooms.ServerName, limits.MaxAdditionAge, oldestName)
+		}
+		if err := waitForEvidence(ctx, s.host); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r *Room) listHeads() (heads [][]byte) {
+	for _, writer := range r.Origins {
+		for _, position := range writer.Streams {
+			if position.Complete > 0 {
+				heads = append(heads, bytes.Clone(position.Tip[:]))
 			}
 		}
-	})
-	if err = cmp.Or(err, incomplete); err != nil {
-		return nil, err
 	}
-	sortEntries(response.Entries)
-	slices.SortFunc(response.Heads, bytes.Compare)
-	return response, nil
+	return heads
 }
 
 func (s *Service) listEntries(r *Room, isListed func(*roster.Entry) bool) (entries []*pb.RosterEntry) {

@@ -24,7 +24,7 @@ const maxWatchBacklog = 500_000
 
 var (
 	errSlowReader    = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the reader fell more than %d roster changes behind", maxWatchBacklog)
-	errLateCommit    = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server was stalled, and the roster changes that it had not sent are out of date")
+	errLateCommit    = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server or the reader was stalled, and the roster changes that had not been sent are out of date")
 	errStalledCommit = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "a write has not become durable within %v, so the server can report no change", limits.LinkTimeout)
 )
 
@@ -37,19 +37,19 @@ type watcher struct {
 	available chan struct{}
 	// awaited has, by room ID and membership ID, the absent members that no change has named yet. Only iterations use it.
 	awaited map[string]map[string]*roster.Entry
+	// withheld is read by iterations only while the stream's goroutine waits for them.
+	withheld withheldAdditions
 
 	mu      sync.Mutex
-	changes []*pb.RosterChange
+	changes []datedChange
 	// err ends the stream.
 	err error
 }
 
-func (w *watcher) enqueue(changes []*pb.RosterChange, isOutdated bool) {
+func (w *watcher) enqueue(changes []datedChange) {
 	w.mu.Lock()
 	switch {
 	case w.err != nil:
-	case isOutdated:
-		w.err = errLateCommit
 	case len(w.changes) > maxWatchBacklog:
 		w.err = errSlowReader
 	default:
@@ -69,59 +69,107 @@ func (w *watcher) enqueue(changes []*pb.RosterChange, isOutdated bool) {
 // WatchRosters passes send every member of the rooms' rosters, and then each change, until ctx ends.
 // Without room IDs it watches every room. An empty response after the first is a keep-alive.
 func (s *Service) WatchRosters(ctx context.Context, request *pb.WatchRostersRequest, send func(*pb.WatchRostersResponse) error) error {
-	w := &watcher{roomIDs: make(rooms.Selection, len(request.GetRoomIds())), includesUpdates: request.GetIncludesUpdates(), available: make(chan struct{}, 1), awaited: make(map[string]map[string]*roster.Entry)}
+	w := &watcher{
+		roomIDs: make(rooms.Selection, len(request.GetRoomIds())), includesUpdates: request.GetIncludesUpdates(), available: make(chan struct{}, 1),
+		awaited: make(map[string]map[string]*roster.Entry), withheld: withheldAdditions{},
+	}
 	for _, roomID := range request.GetRoomIds() {
 		w.roomIDs[roomID] = true
 	}
-	response := &pb.WatchRostersResponse{}
-	var released <-chan struct{}
-	var readAt clock.Time
-	err := s.host.RunWithRosters(ctx, w.roomIDs, func() {
-		for _, r := range rooms.ListSelected(w.roomIDs, s.rooms.Loaded) {
-			s.appendRoster(w, response, &Room{r})
-			s.rooms.RecordStep()
-		}
-		for roomID := range rooms.ListSelected(w.roomIDs, s.rooms.Loads) {
-			s.appendStoredMembers(w, response, roomID)
-		}
-		for roomID, entries := range s.rooms.Deferred.ListRosters(w.roomIDs) {
-			for index := range entries {
-				response.Changes = append(response.Changes, s.newListing(roomID, &entries[index]))
-			}
-		}
-		s.watchers.addWatcher(w)
-		released, readAt = s.rooms.Pipeline.GetReleased(), s.rooms.Now
-	})
-	// RunWithRosters also fails if ctx ends during the iteration that adds the watcher.
-	if released != nil {
-		defer func() {
+	var first firstResponse
+	// The start also fails if ctx ends during the iteration that adds the watcher.
+	defer func() {
+		if first.released != nil {
 			_ = s.host.Run(context.WithoutCancel(ctx), func() error { s.watchers.removeWatcher(w); return nil }) // A stopped engine notifies nobody.
-		}()
-	}
-	if err != nil {
+		}
+	}()
+	if err := w.startWatch(ctx, s, &first); err != nil {
 		return err
 	}
-	if err := s.host.Wait(ctx, released); err != nil {
-		return err
-	}
-	if isOutdatedAt(readAt, s.rooms.Clock.Now()) {
+	now := s.rooms.Clock.Now()
+	if isOutdated(first.readAt, now) {
 		return errLateCommit
 	}
-	for {
+	selected, withheld, err := w.withheld.selectChanges(first.listings, now)
+	response := &pb.WatchRostersResponse{Changes: selected, AbsentMembers: append(first.absentMembers, withheld...)}
+	first.listings, first.absentMembers = nil, nil
+	for repeatAt := now; err == nil; {
 		if err := send(response); err != nil {
 			return err
 		}
-		if err := s.waitForChanges(ctx, w.available, limits.WatchKeepAliveInterval); err != nil {
-			return err
+		timeout := limits.WatchKeepAliveInterval
+		if len(w.withheld) > 0 {
+			timeout = evidencePollInterval
+			if now = s.rooms.Clock.Now(); now >= repeatAt {
+				repeatAt, err = now.Add(evidencePollInterval), w.repeatAdditions(ctx, s)
+			}
 		}
-		w.mu.Lock()
-		err := w.err
-		response, w.changes = &pb.WatchRostersResponse{Changes: w.changes}, nil
-		w.mu.Unlock()
+		if err == nil {
+			err = s.waitForChanges(ctx, w.available, timeout)
+		}
+		if err == nil {
+			response, err = w.takeResponse(s.rooms.Clock)
+		}
+	}
+	return err
+}
+
+// firstResponse is what a stream has read of its rooms.
+type firstResponse struct {
+	listings      []datedChange
+	absentMembers []*pb.RosterChange
+	readAt        clock.Time
+	// released is nil until the watcher is added. It is closed once the read is durable.
+	released <-chan struct{}
+}
+
+// startWatch fills first and adds w, and returns once that is durable. It waits up to cutOffWait for recent evidence of every origin.
+func (w *watcher) startWatch(ctx context.Context, s *Service, first *firstResponse) error {
+	for startedAt := s.rooms.Clock.Now(); ; {
+		err := s.host.RunWithRosters(ctx, w.roomIDs, func() {
+			for _, r := range rooms.ListSelected(w.roomIDs, s.rooms.Loaded) {
+				if _, evidenceAt := findOldestEvidence(r, startedAt, s.rooms.Now); isOutdated(evidenceAt, s.rooms.Now) && s.rooms.Now.Sub(startedAt) < cutOffWait {
+					return
+				}
+			}
+			for _, r := range rooms.ListSelected(w.roomIDs, s.rooms.Loaded) {
+				s.appendRoster(w, first, &Room{r}, startedAt)
+				s.rooms.RecordStep()
+			}
+			for roomID := range rooms.ListSelected(w.roomIDs, s.rooms.Loads) {
+				s.appendStoredMembers(w, first, roomID)
+			}
+			for roomID, entries := range s.rooms.Deferred.ListRosters(w.roomIDs) {
+				for index := range entries {
+					first.listings = append(first.listings, datedChange{RosterChange: s.newListing(roomID, &entries[index]), evidenceAt: s.rooms.Now})
+				}
+			}
+			s.watchers.addWatcher(w)
+			first.released, first.readAt = s.rooms.Pipeline.GetReleased(), s.rooms.Now
+		})
 		if err != nil {
 			return err
 		}
+		if first.released != nil {
+			return s.host.Wait(ctx, first.released)
+		}
+		if err := waitForEvidence(ctx, s.host); err != nil {
+			return err
+		}
 	}
+}
+
+// takeResponse must directly precede the write.
+func (w *watcher) takeResponse(source clock.Clock) (*pb.WatchRostersResponse, error) {
+	w.mu.Lock()
+	changes, err := w.changes, w.err
+	w.changes = nil
+	w.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	selected, _, err := w.withheld.selectChanges(changes, source.Now())
+	return &pb.WatchRostersResponse{Changes: selected}, err
 }
 
 // waitForChanges also returns nil when a keep-alive is due. That says that the watcher is current, so it fails instead
@@ -138,11 +186,6 @@ func (s *Service) waitForChanges(ctx context.Context, changed <-chan struct{}, k
 	return ctx.Err()
 }
 
-// isOutdatedAt reports whether a roster that was read at readAt is too old to send at now. A member may have left
-// during a pause or a slow commit, and adding it that late would break P3. The watcher's stream ends instead, and
-// its next stream begins with the current roster.
-func isOutdatedAt(readAt, now clock.Time) bool { return now.Sub(readAt) >= limits.LinkTimeout }
-
 func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.LeaveReason) *pb.RosterChange {
 	return &pb.RosterChange{RoomId: roomID, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(s.rooms.Now)}
 }
@@ -154,7 +197,7 @@ func (s *Service) newListing(roomID string, entry *roster.Entry) *pb.RosterChang
 	return change
 }
 
-func (s *Service) appendRoster(w *watcher, response *pb.WatchRostersResponse, r *Room) {
+func (s *Service) appendRoster(w *watcher, response *firstResponse, r *Room, startedAt clock.Time) {
 	// While the room catches up, its roster hides members that may still have a running lease. They are reported
 	// as absent, so that an SFU keeps forwarding for them.
 	isCatchingUp := r.CheckRequest(roomsync.UseState) != nil
@@ -166,16 +209,19 @@ func (s *Service) appendRoster(w *watcher, response *pb.WatchRostersResponse, r 
 			s.appendAbsentMember(w, response, r.ID, entry)
 		}
 	}
-	for entry := range r.Roster.ListPublished() {
-		if entry.WasListed() {
-			response.Changes = append(response.Changes, s.newListing(r.ID, entry))
+	for _, o := range r.Origins {
+		evidenceAt := getEvidenceTime(o, startedAt, s.rooms.Now)
+		for entry := range o.Entries.ListEntries() {
+			if entry.WasListed() {
+				response.listings = append(response.listings, datedChange{RosterChange: s.newListing(r.ID, entry), evidenceAt: evidenceAt})
+			}
 		}
 	}
 }
 
 // appendStoredMembers reports the members of a room that is still loading as absent. If they were
 // omitted, the watcher would conclude that they had left.
-func (s *Service) appendStoredMembers(w *watcher, response *pb.WatchRostersResponse, roomID string) {
+func (s *Service) appendStoredMembers(w *watcher, response *firstResponse, roomID string) {
 	stored, err := s.rooms.GetStore().ReadRoomWithoutGraph(store.HashRoomID(roomID))
 	s.rooms.CheckStore(err)
 	for _, live := range stored.LiveEntries {
@@ -183,8 +229,8 @@ func (s *Service) appendStoredMembers(w *watcher, response *pb.WatchRostersRespo
 	}
 }
 
-func (s *Service) appendAbsentMember(w *watcher, response *pb.WatchRostersResponse, roomID string, entry *roster.Entry) {
-	response.AbsentMembers = append(response.AbsentMembers, s.newRosterChange(roomID, entry, 0))
+func (s *Service) appendAbsentMember(w *watcher, response *firstResponse, roomID string, entry *roster.Entry) {
+	response.absentMembers = append(response.absentMembers, s.newRosterChange(roomID, entry, 0))
 	if w.awaited[roomID] == nil {
 		w.awaited[roomID] = make(map[string]*roster.Entry)
 	}
@@ -194,7 +240,7 @@ func (s *Service) appendAbsentMember(w *watcher, response *pb.WatchRostersRespon
 // expireAwaitedMembers follows the changes of a room. Once the room has caught up, it reports the absent members of
 // other servers that have not returned as expired. One of this server is awaited until its resume or its leave, for which
 // the roster has no change if it was already hidden.
-func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.RosterChange) {
+func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []datedChange) {
 	awaited := w.awaited[roomID]
 	if awaited == nil {
 		return
@@ -206,7 +252,7 @@ func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.
 	if r == nil || r.CheckRequest(roomsync.ReadEvents) != nil {
 		return
 	}
-	var expired []*pb.RosterChange
+	var expired []datedChange
 	for key, entry := range awaited {
 		reason := pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
 		if event.GetServerName(entry.UserID) == s.rooms.ServerName {
@@ -216,13 +262,13 @@ func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.
 			reason = cmp.Or(r.FindLeaveReason(entry.ID), reason)
 		}
 		delete(awaited, key)
-		expired = append(expired, s.newRosterChange(roomID, entry, reason))
+		expired = append(expired, datedChange{RosterChange: s.newRosterChange(roomID, entry, reason)})
 	}
 	if len(awaited) == 0 {
 		delete(w.awaited, roomID)
 	}
 	if len(expired) > 0 {
-		s.rooms.Pipeline.AddEffect(func() { w.enqueue(expired, false) })
+		s.rooms.Pipeline.AddEffect(func() { w.enqueue(expired) })
 	}
 }
 
@@ -231,18 +277,19 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 	if len(watchers) == 0 {
 		return
 	}
-	var encoded []*pb.RosterChange
+	var encoded []datedChange
+	r := s.rooms.Loaded[roomID]
 	needsUpdates := slices.ContainsFunc(watchers, func(w *watcher) bool { return w.includesUpdates })
 	for _, change := range changes {
 		switch isListed := change.Entry.IsListed(); {
 		case change.LeaveReason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED && !change.IsListingChange:
 			// Only devices were shown this absent member. It is still awaited, until its resume or its leave.
 		case change.IsRemoval(), change.IsListingChange && !isListed:
-			encoded = append(encoded, s.newRosterChange(roomID, change.Entry, cmp.Or(change.LeaveReason, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)))
+			encoded = append(encoded, datedChange{RosterChange: s.newRosterChange(roomID, change.Entry, cmp.Or(change.LeaveReason, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED))})
 		case change.IsListingChange, isListed && needsUpdates && change.IsUpdate:
 			listing := s.newListing(roomID, change.Entry)
 			listing.IsUpdate = !change.IsListingChange
-			encoded = append(encoded, listing)
+			encoded = append(encoded, datedChange{RosterChange: listing, evidenceAt: r.FindOrigin(change.Entry.Origin.Source.Name).GetEvidenceTime(s.rooms.Now, true)})
 		}
 	}
 	for _, w := range watchers {
@@ -251,16 +298,13 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 	if len(encoded) == 0 {
 		return
 	}
-	finalizedAt, isOutdated := s.rooms.Now, false
 	s.rooms.Pipeline.AddEffect(func() {
 		now := s.rooms.Clock.Now()
-		isLate := isOutdatedAt(finalizedAt, now)
 		for _, change := range encoded {
 			change.ChangedAtUs = int64(now)
-			isOutdated = isOutdated || isLate && !change.IsUpdate && change.LeaveReason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 		}
 	})
 	for _, w := range watchers {
-		s.rooms.Pipeline.AddEffect(func() { w.enqueue(encoded, isOutdated) })
+		s.rooms.Pipeline.AddEffect(func() { w.enqueue(encoded) })
 	}
 }

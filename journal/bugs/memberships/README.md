@@ -48,3 +48,4 @@
 - [A corrected clock misordered a delayed join for 30 s](stale-clock-offset-misorders-a-join.md)
 - [A suspended user still wrote events](suspended-user-wrote-leaves.md)
 - [A clock error of 4 s let a delayed join undo the end of a call](wrong-clock-misorders-a-delayed-join.md)
+- [A server that entered a room after a crash disagreed on the roster](entering-server-lacks-members.md)

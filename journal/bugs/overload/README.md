@@ -29,3 +29,4 @@
 - [Waiting joiners took the connections of members](waiting-joiners-hold-descriptors.md)
 - [One account's guests used up a node's connections](guests-use-up-the-connections.md)
 - [A starved node at its connection limit evicted members whose resumes it had received](resume-is-evicted-as-idle.md)
+- [A server that was behind added members that had left over 5 s before](outdated-additions.md)

@@ -64,3 +64,4 @@
 - [With LiveKit, a screen or the application's own track was sent after it was turned off](livekit-own-tracks-outlive-a-mute.md)
 - [After a mute in a reconnection, LiveKit listed a microphone that sent nothing](livekit-lists-a-withdrawn-track.md)
 - [A timeout in the token function ended TypeScript's retried requests](token-timeout-ends-retried-requests.md)
+- [A summary's snapshot reported a former speaker as departed](summary-snapshot-reports-a-departure.md)

@@ -2708,6 +2708,60 @@ func (x *Confirmation) GetRefusesBuckets() bool {
 	return false
 }
 
+// RosterAge says that a member of an origin may have left up to `age_ms` before the frame's stamp. A device adds no member of
+// that origin while this and the frame's own age exceed 5 s together. It keeps those that it has.
+type RosterAge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	AgeMs         uint32                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterAge) Reset() {
+	*x = RosterAge{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterAge) ProtoMessage() {}
+
+func (x *RosterAge) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterAge.ProtoReflect.Descriptor instead.
+func (*RosterAge) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RosterAge) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *RosterAge) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // RosterVersion names one state of a roster on one node of a server.
 type RosterVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2720,7 +2774,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2786,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2799,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RosterVersion) GetReplicaId() uint64 {
@@ -2774,14 +2828,16 @@ type RosterSnapshot struct {
 	// itself, and so do the deltas that follow. A sender never gets a summary: a whole snapshot tells a listener that it has become one.
 	IsSummary bool `protobuf:"varint,7,opt,name=is_summary,json=isSummary,proto3" json:"is_summary,omitempty"`
 	// With `is_summary`: the size of the whole roster.
-	MemberCount   uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	MemberCount uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// As in RosterDelta.
+	Ages          []*RosterAge `protobuf:"bytes,260,rep,name=ages,proto3" json:"ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2849,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2862,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -2851,6 +2907,13 @@ func (x *RosterSnapshot) GetMemberCount() uint32 {
 	return 0
 }
 
+func (x *RosterSnapshot) GetAges() []*RosterAge {
+	if x != nil {
+		return x.Ages
+	}
+	return nil
+}
+
 // RosterDelta is applied in field order: removals, then members, then confirmations.
 type RosterDelta struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2871,13 +2934,15 @@ type RosterDelta struct {
 	// After a summary: the home server's departed members that it did not list, for the fields of Join with the same names.
 	DepartedPrefixes []uint64 `protobuf:"fixed64,9,rep,packed,name=departed_prefixes,json=departedPrefixes,proto3" json:"departed_prefixes,omitempty"`
 	DepartureProofs  []uint64 `protobuf:"fixed64,10,rep,packed,name=departure_proofs,json=departureProofs,proto3" json:"departure_proofs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Each origin whose age exceeds 1 s, if the delta has a member or a confirmation. Release 0.4 states none.
+	Ages          []*RosterAge `protobuf:"bytes,260,rep,name=ages,proto3" json:"ages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2954,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2967,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -2968,6 +3033,13 @@ func (x *RosterDelta) GetDepartureProofs() []uint64 {
 	return nil
 }
 
+func (x *RosterDelta) GetAges() []*RosterAge {
+	if x != nil {
+		return x.Ages
+	}
+	return nil
+}
+
 type Removal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Handle uint32                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
@@ -2984,7 +3056,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3068,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3081,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -3062,7 +3134,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3146,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3159,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -3126,7 +3198,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3210,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3223,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -3184,7 +3256,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3268,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3281,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -3230,7 +3302,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3314,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3327,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -3295,7 +3367,7 @@ type LobbyRequest struct {
 
 func (x *LobbyRequest) Reset() {
 	*x = LobbyRequest{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3379,7 @@ func (x *LobbyRequest) String() string {
 func (*LobbyRequest) ProtoMessage() {}
 
 func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3392,7 @@ func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRequest.ProtoReflect.Descriptor instead.
 func (*LobbyRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LobbyRequest) GetRoomId() string {
@@ -3380,7 +3452,7 @@ type LobbyRoster struct {
 
 func (x *LobbyRoster) Reset() {
 	*x = LobbyRoster{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3464,7 @@ func (x *LobbyRoster) String() string {
 func (*LobbyRoster) ProtoMessage() {}
 
 func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3477,7 @@ func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRoster.ProtoReflect.Descriptor instead.
 func (*LobbyRoster) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LobbyRoster) GetRequestId() uint32 {
@@ -3505,7 +3577,7 @@ type LobbyBundle struct {
 
 func (x *LobbyBundle) Reset() {
 	*x = LobbyBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3589,7 @@ func (x *LobbyBundle) String() string {
 func (*LobbyBundle) ProtoMessage() {}
 
 func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3602,7 @@ func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyBundle.ProtoReflect.Descriptor instead.
 func (*LobbyBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LobbyBundle) GetReplicaId() uint64 {
@@ -3558,7 +3630,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3642,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3655,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecipientQuery) GetMembershipIds() [][]byte {
@@ -3604,7 +3676,7 @@ type RecipientList struct {
 
 func (x *RecipientList) Reset() {
 	*x = RecipientList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3688,7 @@ func (x *RecipientList) String() string {
 func (*RecipientList) ProtoMessage() {}
 
 func (x *RecipientList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3701,7 @@ func (x *RecipientList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientList.ProtoReflect.Descriptor instead.
 func (*RecipientList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{38}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecipientList) GetRequestId() uint32 {
@@ -3661,7 +3733,7 @@ type MessagePeer struct {
 
 func (x *MessagePeer) Reset() {
 	*x = MessagePeer{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +3745,7 @@ func (x *MessagePeer) String() string {
 func (*MessagePeer) ProtoMessage() {}
 
 func (x *MessagePeer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +3758,7 @@ func (x *MessagePeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagePeer.ProtoReflect.Descriptor instead.
 func (*MessagePeer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{39}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MessagePeer) GetMember() *Member {
@@ -3728,7 +3800,7 @@ type MessageBundle struct {
 
 func (x *MessageBundle) Reset() {
 	*x = MessageBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3812,7 @@ func (x *MessageBundle) String() string {
 func (*MessageBundle) ProtoMessage() {}
 
 func (x *MessageBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3825,7 @@ func (x *MessageBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageBundle.ProtoReflect.Descriptor instead.
 func (*MessageBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{40}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MessageBundle) GetSequence() uint64 {
@@ -3795,7 +3867,7 @@ type MessageDelivery struct {
 
 func (x *MessageDelivery) Reset() {
 	*x = MessageDelivery{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	mi := &file_rollcall_v1_device_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3879,7 @@ func (x *MessageDelivery) String() string {
 func (*MessageDelivery) ProtoMessage() {}
 
 func (x *MessageDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	mi := &file_rollcall_v1_device_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3892,7 @@ func (x *MessageDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageDelivery.ProtoReflect.Descriptor instead.
 func (*MessageDelivery) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{41}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MessageDelivery) GetMessages() []*SealedMessage {
@@ -3850,7 +3922,7 @@ type SealedMessage struct {
 
 func (x *SealedMessage) Reset() {
 	*x = SealedMessage{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[42]
+	mi := &file_rollcall_v1_device_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +3934,7 @@ func (x *SealedMessage) String() string {
 func (*SealedMessage) ProtoMessage() {}
 
 func (x *SealedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[42]
+	mi := &file_rollcall_v1_device_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +3947,7 @@ func (x *SealedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedMessage.ProtoReflect.Descriptor instead.
 func (*SealedMessage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{42}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SealedMessage) GetSender() *MessagePeer {
@@ -3917,7 +3989,7 @@ type MessageAcknowledgement struct {
 
 func (x *MessageAcknowledgement) Reset() {
 	*x = MessageAcknowledgement{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[43]
+	mi := &file_rollcall_v1_device_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +4001,7 @@ func (x *MessageAcknowledgement) String() string {
 func (*MessageAcknowledgement) ProtoMessage() {}
 
 func (x *MessageAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[43]
+	mi := &file_rollcall_v1_device_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4014,7 @@ func (x *MessageAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageAcknowledgement.ProtoReflect.Descriptor instead.
 func (*MessageAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{43}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MessageAcknowledgement) GetReceipts() []*MessageReceipt {
@@ -3965,7 +4037,7 @@ type MessageReceipt struct {
 
 func (x *MessageReceipt) Reset() {
 	*x = MessageReceipt{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[44]
+	mi := &file_rollcall_v1_device_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4049,7 @@ func (x *MessageReceipt) String() string {
 func (*MessageReceipt) ProtoMessage() {}
 
 func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[44]
+	mi := &file_rollcall_v1_device_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4062,7 @@ func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageReceipt.ProtoReflect.Descriptor instead.
 func (*MessageReceipt) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{44}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MessageReceipt) GetPeerPrefix() uint64 {
@@ -4246,11 +4318,14 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12\x1d\n" +
 	"\n" +
 	"link_epoch\x18\x03 \x01(\rR\tlinkEpoch\x12'\n" +
-	"\x0frefuses_buckets\x18\x04 \x01(\bR\x0erefusesBuckets\"H\n" +
+	"\x0frefuses_buckets\x18\x04 \x01(\bR\x0erefusesBuckets\":\n" +
+	"\tRosterAge\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"H\n" +
 	"\rRosterVersion\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x18\n" +
-	"\acounter\x18\x02 \x01(\x04R\acounter\"\xa1\x02\n" +
+	"\acounter\x18\x02 \x01(\x04R\acounter\"\xce\x02\n" +
 	"\x0eRosterSnapshot\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12?\n" +
 	"\rconfirmations\x18\x02 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\x124\n" +
@@ -4258,7 +4333,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10keep_alive_at_us\x18\x04 \x01(\x03R\rkeepAliveAtUs\x12\x1d\n" +
 	"\n" +
 	"is_summary\x18\a \x01(\bR\tisSummary\x12!\n" +
-	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\x8a\x03\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12+\n" +
+	"\x04ages\x18\x84\x02 \x03(\v2\x16.rollcall.v1.RosterAgeR\x04ages\"\xb7\x03\n" +
 	"\vRosterDelta\x120\n" +
 	"\bremovals\x18\x01 \x03(\v2\x14.rollcall.v1.RemovalR\bremovals\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12?\n" +
@@ -4269,7 +4345,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12+\n" +
 	"\x11departed_prefixes\x18\t \x03(\x06R\x10departedPrefixes\x12)\n" +
 	"\x10departure_proofs\x18\n" +
-	" \x03(\x06R\x0fdepartureProofs\"\xc8\x01\n" +
+	" \x03(\x06R\x0fdepartureProofs\x12+\n" +
+	"\x04ages\x18\x84\x02 \x03(\v2\x16.rollcall.v1.RosterAgeR\x04ages\"\xc8\x01\n" +
 	"\aRemoval\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12&\n" +
@@ -4373,7 +4450,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_device_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(HandChange)(0),                // 0: rollcall.v1.HandChange
 	(*ClientFrame)(nil),            // 1: rollcall.v1.ClientFrame
@@ -4402,38 +4479,39 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*Member)(nil),                 // 24: rollcall.v1.Member
 	(*StageState)(nil),             // 25: rollcall.v1.StageState
 	(*Confirmation)(nil),           // 26: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),          // 27: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),         // 28: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),            // 29: rollcall.v1.RosterDelta
-	(*Removal)(nil),                // 30: rollcall.v1.Removal
-	(*MembershipEnded)(nil),        // 31: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),         // 32: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),           // 33: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),         // 34: rollcall.v1.MemberIdentity
-	(*LobbyRequest)(nil),           // 35: rollcall.v1.LobbyRequest
-	(*LobbyRoster)(nil),            // 36: rollcall.v1.LobbyRoster
-	(*LobbyBundle)(nil),            // 37: rollcall.v1.LobbyBundle
-	(*RecipientQuery)(nil),         // 38: rollcall.v1.RecipientQuery
-	(*RecipientList)(nil),          // 39: rollcall.v1.RecipientList
-	(*MessagePeer)(nil),            // 40: rollcall.v1.MessagePeer
-	(*MessageBundle)(nil),          // 41: rollcall.v1.MessageBundle
-	(*MessageDelivery)(nil),        // 42: rollcall.v1.MessageDelivery
-	(*SealedMessage)(nil),          // 43: rollcall.v1.SealedMessage
-	(*MessageAcknowledgement)(nil), // 44: rollcall.v1.MessageAcknowledgement
-	(*MessageReceipt)(nil),         // 45: rollcall.v1.MessageReceipt
-	nil,                            // 46: rollcall.v1.RoomState.SettingsEntry
-	nil,                            // 47: rollcall.v1.RoomState.ModeratorLevelsEntry
-	(*Stamp)(nil),                  // 48: rollcall.v1.Stamp
-	(*Error)(nil),                  // 49: rollcall.v1.Error
-	(JoinRule)(0),                  // 50: rollcall.v1.JoinRule
-	(*Receipt)(nil),                // 51: rollcall.v1.Receipt
-	(MemberKind)(0),                // 52: rollcall.v1.MemberKind
-	(StageRole)(0),                 // 53: rollcall.v1.StageRole
-	(LeaveReason)(0),               // 54: rollcall.v1.LeaveReason
-	(*Denial)(nil),                 // 55: rollcall.v1.Denial
+	(*RosterAge)(nil),              // 27: rollcall.v1.RosterAge
+	(*RosterVersion)(nil),          // 28: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),         // 29: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),            // 30: rollcall.v1.RosterDelta
+	(*Removal)(nil),                // 31: rollcall.v1.Removal
+	(*MembershipEnded)(nil),        // 32: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),         // 33: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),           // 34: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),         // 35: rollcall.v1.MemberIdentity
+	(*LobbyRequest)(nil),           // 36: rollcall.v1.LobbyRequest
+	(*LobbyRoster)(nil),            // 37: rollcall.v1.LobbyRoster
+	(*LobbyBundle)(nil),            // 38: rollcall.v1.LobbyBundle
+	(*RecipientQuery)(nil),         // 39: rollcall.v1.RecipientQuery
+	(*RecipientList)(nil),          // 40: rollcall.v1.RecipientList
+	(*MessagePeer)(nil),            // 41: rollcall.v1.MessagePeer
+	(*MessageBundle)(nil),          // 42: rollcall.v1.MessageBundle
+	(*MessageDelivery)(nil),        // 43: rollcall.v1.MessageDelivery
+	(*SealedMessage)(nil),          // 44: rollcall.v1.SealedMessage
+	(*MessageAcknowledgement)(nil), // 45: rollcall.v1.MessageAcknowledgement
+	(*MessageReceipt)(nil),         // 46: rollcall.v1.MessageReceipt
+	nil,                            // 47: rollcall.v1.RoomState.SettingsEntry
+	nil,                            // 48: rollcall.v1.RoomState.ModeratorLevelsEntry
+	(*Stamp)(nil),                  // 49: rollcall.v1.Stamp
+	(*Error)(nil),                  // 50: rollcall.v1.Error
+	(JoinRule)(0),                  // 51: rollcall.v1.JoinRule
+	(*Receipt)(nil),                // 52: rollcall.v1.Receipt
+	(MemberKind)(0),                // 53: rollcall.v1.MemberKind
+	(StageRole)(0),                 // 54: rollcall.v1.StageRole
+	(LeaveReason)(0),               // 55: rollcall.v1.LeaveReason
+	(*Denial)(nil),                 // 56: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	48, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	49, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	2,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	3,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	4,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -4444,70 +4522,72 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	10, // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	11, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	12, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	35, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
-	37, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
+	36, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
+	38, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
 	14, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
-	38, // 14: rollcall.v1.ClientMessage.recipient_query:type_name -> rollcall.v1.RecipientQuery
-	41, // 15: rollcall.v1.ClientMessage.message_bundle:type_name -> rollcall.v1.MessageBundle
-	44, // 16: rollcall.v1.ClientMessage.message_acknowledgement:type_name -> rollcall.v1.MessageAcknowledgement
+	39, // 14: rollcall.v1.ClientMessage.recipient_query:type_name -> rollcall.v1.RecipientQuery
+	42, // 15: rollcall.v1.ClientMessage.message_bundle:type_name -> rollcall.v1.MessageBundle
+	45, // 16: rollcall.v1.ClientMessage.message_acknowledgement:type_name -> rollcall.v1.MessageAcknowledgement
 	13, // 17: rollcall.v1.ClientMessage.pin_report:type_name -> rollcall.v1.PinReport
-	27, // 18: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	28, // 18: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
 	5,  // 19: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
 	0,  // 20: rollcall.v1.Update.hand:type_name -> rollcall.v1.HandChange
 	24, // 21: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
-	48, // 22: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	49, // 22: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
 	17, // 23: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
 	18, // 24: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
 	23, // 25: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	28, // 26: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	29, // 27: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	31, // 28: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	32, // 29: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	29, // 26: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	30, // 27: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	32, // 28: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	33, // 29: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
 	10, // 30: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	33, // 31: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	49, // 32: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	34, // 31: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	50, // 32: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
 	22, // 33: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
 	19, // 34: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
-	36, // 35: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
+	37, // 35: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
 	20, // 36: rollcall.v1.ServerMessage.move_request:type_name -> rollcall.v1.MoveRequest
 	15, // 37: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
 	25, // 38: rollcall.v1.ServerMessage.stage_state:type_name -> rollcall.v1.StageState
 	21, // 39: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
-	39, // 40: rollcall.v1.ServerMessage.recipient_list:type_name -> rollcall.v1.RecipientList
-	42, // 41: rollcall.v1.ServerMessage.message_delivery:type_name -> rollcall.v1.MessageDelivery
-	50, // 42: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
-	46, // 43: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
-	47, // 44: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
-	51, // 45: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	49, // 46: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	52, // 47: rollcall.v1.Member.kind:type_name -> rollcall.v1.MemberKind
-	53, // 48: rollcall.v1.Member.stage_role:type_name -> rollcall.v1.StageRole
+	40, // 40: rollcall.v1.ServerMessage.recipient_list:type_name -> rollcall.v1.RecipientList
+	43, // 41: rollcall.v1.ServerMessage.message_delivery:type_name -> rollcall.v1.MessageDelivery
+	51, // 42: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
+	47, // 43: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
+	48, // 44: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
+	52, // 45: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	50, // 46: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	53, // 47: rollcall.v1.Member.kind:type_name -> rollcall.v1.MemberKind
+	54, // 48: rollcall.v1.Member.stage_role:type_name -> rollcall.v1.StageRole
 	24, // 49: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
 	26, // 50: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	27, // 51: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	30, // 52: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	24, // 53: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	26, // 54: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	54, // 55: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	54, // 56: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	55, // 57: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	34, // 58: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	27, // 59: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
-	24, // 60: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
-	26, // 61: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
-	27, // 62: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
-	9,  // 63: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
-	40, // 64: rollcall.v1.RecipientList.recipients:type_name -> rollcall.v1.MessagePeer
-	24, // 65: rollcall.v1.MessagePeer.member:type_name -> rollcall.v1.Member
-	43, // 66: rollcall.v1.MessageDelivery.messages:type_name -> rollcall.v1.SealedMessage
-	45, // 67: rollcall.v1.MessageDelivery.receipts:type_name -> rollcall.v1.MessageReceipt
-	40, // 68: rollcall.v1.SealedMessage.sender:type_name -> rollcall.v1.MessagePeer
-	45, // 69: rollcall.v1.MessageAcknowledgement.receipts:type_name -> rollcall.v1.MessageReceipt
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	28, // 51: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	27, // 52: rollcall.v1.RosterSnapshot.ages:type_name -> rollcall.v1.RosterAge
+	31, // 53: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	24, // 54: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	26, // 55: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	27, // 56: rollcall.v1.RosterDelta.ages:type_name -> rollcall.v1.RosterAge
+	55, // 57: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	55, // 58: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	56, // 59: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	35, // 60: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	28, // 61: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
+	24, // 62: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
+	26, // 63: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
+	28, // 64: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
+	9,  // 65: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
+	41, // 66: rollcall.v1.RecipientList.recipients:type_name -> rollcall.v1.MessagePeer
+	24, // 67: rollcall.v1.MessagePeer.member:type_name -> rollcall.v1.Member
+	44, // 68: rollcall.v1.MessageDelivery.messages:type_name -> rollcall.v1.SealedMessage
+	46, // 69: rollcall.v1.MessageDelivery.receipts:type_name -> rollcall.v1.MessageReceipt
+	41, // 70: rollcall.v1.SealedMessage.sender:type_name -> rollcall.v1.MessagePeer
+	46, // 71: rollcall.v1.MessageAcknowledgement.receipts:type_name -> rollcall.v1.MessageReceipt
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -4566,7 +4646,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,7 +35,7 @@ test("random delays add no member that has left, and every other one with its ke
         if (hasLeader) leaveTimes.set(handle, confirmedAt + 1 + stay);
         const { members, keys } = held.selectMembers(
           hasLeader ? [{ handle, origin: 2 }] : [],
-          hasLeader ? [{ origin: 2, confirmedAtUs: BigInt(confirmedAt) }] : [],
+          { confirmations: hasLeader ? [{ origin: 2, confirmedAtUs: BigInt(confirmedAt) }] : [], ages: [] },
           (member) => roster.has(member.handle),
           { writtenAt, convertTime: Number },
           now,
@@ -55,4 +55,24 @@ test("random delays add no member that has left, and every other one with its ke
     },
   );
   fc.assert(property, { seed: 1, numRuns: 300 });
+});
+
+test("an outdated origin holds only its new members, and no other origin's confirmation releases them", () => {
+  const held = new HeldMembers();
+  const now = 3_600 * second;
+  const selectHandles = (listed: { handle: number; origin: number }[], ageMs: number) =>
+    held
+      .selectMembers(
+        listed,
+        { confirmations: [{ origin: 1, confirmedAtUs: BigInt(now) }], ages: [{ origin: 2, ageMs }] },
+        ({ handle }) => handle === 2,
+        { writtenAt: now - second, convertTime: Number },
+        now,
+      )
+      .members.map(({ handle }) => handle);
+  const listed = [1, 2, 2].map((origin, index) => ({ handle: index + 1, origin }));
+  assert.deepEqual(selectHandles(listed, 4001), [1, 2]);
+  assert.equal(held.hasLateMember, false);
+  assert.deepEqual(selectHandles([], 4001), []);
+  assert.deepEqual(selectHandles([], 4000), [3]);
 });

@@ -38,8 +38,16 @@ test("a member that a snapshot lacks is reported, unless it is added again", () 
   const add = (handle: number): boolean =>
     roster.setMember(formatId(handle), create(MemberSchema, { handle, userId: "@user:a.test" }));
   [1, 2, 3].forEach(add);
-  roster.retainMembers(new Set([formatId(1)]));
+  roster.retainMembers(new Set([formatId(1)]), false);
   assert.deepEqual(roster.departedPrefixes, [2n, 3n]);
   add(2);
   assert.deepEqual(roster.departedPrefixes, [3n]);
+});
+
+test("a member that a summary's snapshot lacks has not departed", () => {
+  const roster = new Roster(formatId(1), () => undefined);
+  for (const handle of [1, 2])
+    roster.setMember(formatId(handle), create(MemberSchema, { handle, userId: "@user:a.test" }));
+  roster.retainMembers(new Set([formatId(1)]), true);
+  assert.deepEqual(roster.departedPrefixes, []);
 });

@@ -1,0 +1,32 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
+
+// A reader gains a member only on recent evidence that it has not left, which is checked at the write (P3). This file dates
+// that evidence. See journal/decisions/failures/addition-age.md.
+
+// UpdateCutOff decides, at each tick, whether a timely renewal of p is still to be expected. The last two arguments describe its
+// link. A peer whose renewals are only late is not cut off, since its leaves are on their way.
+func (m *Machine) UpdateCutOff(p *Peer, outages *roomsync.Outages, roundTrip time.Duration, hasWaitingEvents bool) {
+	if !p.isLinked {
+		p.isCutOff = (p.unlinkedAt == 0 || m.now.Sub(p.unlinkedAt) >= roomsync.AnswerTimeout) && outages.IsSilent(p.Name, false, m.now)
+		return
+	}
+	// A linked peer that does not renew commits nothing: it is starting, or its disk hangs.
+	isSilent := !hasWaitingEvents && m.now.Sub(p.heardAt) >= roomsync.MaxSilence && m.now.Sub(max(p.linkedAt, outages.GetEndTime())) >= roomsync.AnswerTimeout
+	p.isCutOff = isSilent || roundTrip > outageThreshold
+}
+
+// GetEvidenceTime returns the time up to which the room has every leave of o. With acceptsCutOff, the present state counts as
+// evidence for an origin that is cut off, because a reader must also agree with its server (P3).
+func (o *Origin) GetEvidenceTime(now clock.Time, acceptsCutOff bool) clock.Time {
+	if o == o.Room.Own || acceptsCutOff && o.Peer.isCutOff {
+		return now
+	}
+	return o.Entries.GetCoveredAt()
+}

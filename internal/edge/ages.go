@@ -1,0 +1,59 @@
+package edge
+
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/wire"
+)
+
+// Each write that can add a member states how old the evidence for each origin is. The device judges that, since only it
+// knows which members of a snapshot it lacks, and how late the frame is (P3). See journal/decisions/failures/addition-age.md.
+
+const (
+	// maxUnstatedAge is what the SDKs assume of an origin without a RosterAge.
+	maxUnstatedAge = time.Second
+	// maxStatedAge keeps the age of an origin without evidence within its field.
+	maxStatedAge = time.Minute
+	// cutOffWait is how long a device waits for a new link before it gets the members of a server that is cut off.
+	// P3: the answer to the next keep-alive brings them, and 5 s + limits.KeepAliveInterval < limits.ConvergenceTimeout.
+	cutOffWait = 5 * time.Second
+)
+
+// getEvidenceTime returns the time up to which the room has every leave of source, as far as the device of o must know.
+func (o *outbox) getEvidenceTime(source *origin, now clock.Time) clock.Time {
+	r := o.room
+	if source == r.origins[0] || source.server.isCutOff.Load() && now.Sub(o.connectedAt) >= cutOffWait {
+		return max(r.getRosterTime(now), r.origins[0].getConfirmedAt())
+	}
+	return max(source.getConfirmedAt(), clock.Time(source.expiryDates.coveredAt))
+}
+
+// appendAges appends the RosterAges of a snapshot or a delta.
+func (o *outbox) appendAges(body []byte, now clock.Time) []byte {
+	var unconfirmedAge time.Duration
+	o.mayHoldMembers = false
+	for _, source := range o.room.origins {
+		if source.memberCount == 0 {
+			continue
+		}
+		age := maxStatedAge
+		if evidenceAt := o.getEvidenceTime(source, now); evidenceAt != 0 {
+			age = min(now.Sub(evidenceAt), age)
+		}
+		if source.unconfirmedCount > 0 {
+			unconfirmedAge = max(unconfirmedAge, age)
+		}
+		body, o.mayHoldMembers = appendAge(body, source.handle, age), o.mayHoldMembers || age > limits.SilentOriginAge
+	}
+	return appendAge(body, unconfirmedOrigin, unconfirmedAge)
+}
+
+func appendAge(body []byte, originHandle uint32, age time.Duration) []byte {
+	if age <= maxUnstatedAge {
+		return body
+	}
+	fields := wire.AppendVarint(make([]byte, 0, 16), 1, uint64(originHandle))
+	return wire.AppendBytes(body, agesField, wire.AppendVarint(fields, 2, uint64((age+time.Millisecond-1)/time.Millisecond)))
+}
