@@ -32,7 +32,7 @@ func (o *outbox) getEvidenceTime(source *origin, now clock.Time) clock.Time {
 
 // appendAges appends the RosterAges of a snapshot or a delta.
 func (o *outbox) appendAges(body []byte, now clock.Time) []byte {
-	var unconfirmedAge time.Duration
+	var unconfirmedAge, unprovenAge time.Duration
 	o.mayHoldMembers = false
 	for _, source := range o.room.origins {
 		if source.memberCount == 0 {
@@ -43,11 +43,11 @@ func (o *outbox) appendAges(body []byte, now clock.Time) []byte {
 			age = min(now.Sub(evidenceAt), age)
 		}
 		if source.unconfirmedCount > 0 {
-			unconfirmedAge = max(unconfirmedAge, age)
+			unconfirmedAge, unprovenAge = max(unconfirmedAge, age), maxStatedAge
 		}
 		body, o.mayHoldMembers = appendAge(body, source.handle, age), o.mayHoldMembers || age > limits.SilentOriginAge
 	}
-	return appendAge(body, unconfirmedOrigin, unconfirmedAge)
+	return appendAge(appendAge(body, unconfirmedOrigin, unconfirmedAge), unprovenOrigin, unprovenAge)
 }
 
 func appendAge(body []byte, originHandle uint32, age time.Duration) []byte {

@@ -46,7 +46,7 @@ func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 	defer r.mutex.Unlock()
 	described := &pb.RoomUpdate{RoomId: roomID}
 	for id, listed := range r.byID {
-		if listed.origin.server != e.self {
+		if listed.origin.server != e.self && !listed.isUnproven {
 			described.Entries = append(described.Entries, &pb.RoomEntry{MembershipId: id[:], IsUnconfirmed: listed.isUnconfirmed})
 		}
 	}

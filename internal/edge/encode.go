@@ -28,7 +28,9 @@ const (
 
 func describeMember(described *member) *pb.Member {
 	content, originHandle := described.content, described.origin.handle
-	if described.isUnconfirmed {
+	if described.isUnproven {
+		originHandle = unprovenOrigin
+	} else if described.isUnconfirmed {
 		originHandle = unconfirmedOrigin
 	}
 	return &pb.Member{

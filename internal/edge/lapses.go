@@ -80,7 +80,7 @@ func (r *room) hideLapsedMembers(isLapsed map[event.MembershipID]bool) (lapsed *
 		if !listed.isUnconfirmed {
 			removal.ConfirmedAtUs = int64(listed.origin.getConfirmedAt())
 		}
-		entry := &pb.RoomEntry{MembershipId: id[:], UserId: listed.userID, Content: listed.content, ServerName: listed.origin.server.name, IsUnconfirmed: listed.isUnconfirmed}
+		entry := &pb.RoomEntry{MembershipId: id[:], UserId: listed.userID, Content: listed.content, ServerName: listed.origin.server.name, IsUnconfirmed: listed.isUnconfirmed, IsUnproven: listed.isUnproven}
 		r.removeMember(id, removal, now, &summary)
 		if r.lapsedEntries == nil {
 			r.lapsedEntries = map[event.MembershipID]*pb.RoomEntry{}

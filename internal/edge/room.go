@@ -18,6 +18,8 @@ import (
 const (
 	// unconfirmedOrigin is the origin handle of the members that no confirmation covers.
 	unconfirmedOrigin = math.MaxUint32
+	// unprovenOrigin replaces it for RoomEntry.is_unproven. Its RosterAge is always maxStatedAge.
+	unprovenOrigin = unconfirmedOrigin - 1
 	// changeRetention covers a device that was away for as long as its lease lasts.
 	changeRetention = limits.LeaseDelay + limits.KeepAliveInterval
 	// maxChangeCount bounds a room's change log. A longer delta would be larger than a snapshot.
@@ -83,7 +85,7 @@ type origin struct {
 	// coreEpoch is the one that the present core last sent, and relinkedAt is the time of the last change of either.
 	linkEpoch, coreEpoch uint32
 	relinkedAt           clock.Time
-	// summaryCount is the part of memberCount that room.summary lists, and unconfirmedCount the part with unconfirmedOrigin.
+	// summaryCount is the part of memberCount that room.summary lists, and unconfirmedCount the part that is unconfirmed.
 	memberCount, summaryCount, unconfirmedCount int
 	// hasExpiredSender is set from the expiry of a sender's entry until the next member of the server is added.
 	hasExpiredSender bool
@@ -112,10 +114,10 @@ type member struct {
 	stageRole pb.StageRole
 	// handRaisedAtUs is the member's key in room.hands, or zero.
 	handRaisedAtUs int64
-	// isUnconfirmed gives the member unconfirmedOrigin.
-	isUnconfirmed bool
-	content       *pb.CallEntry
-	addedAt       clock.Time
+	// isUnconfirmed gives the member unconfirmedOrigin, or with isUnproven unprovenOrigin.
+	isUnconfirmed, isUnproven bool
+	content                   *pb.CallEntry
+	addedAt                   clock.Time
 	// inSummaryUntil is never for a sender, a moderator or an automated member, and zero for a member that has been none of these.
 	inSummaryUntil clock.Time
 	unmuteState
@@ -244,7 +246,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 			r.ensureOutbox(id, now)
 		}
 		summary.hasRecipient = true
-	case changed.isUnconfirmed != entry.IsUnconfirmed:
+	case changed.isUnconfirmed != entry.IsUnconfirmed || changed.isUnproven != entry.IsUnproven:
 		changed.movedVersion = r.version
 		summary.hasRecipient = summary.hasRecipient || !entry.IsUnconfirmed
 	case changed.stageRole == entry.StageRole && changed.isSender == entry.Content.IsSender && slices.Equal(changed.content.ApplicationData, entry.Content.ApplicationData):
@@ -255,7 +257,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 		return
 	}
 	isUnmute := entry.Content.IsSender && !changed.isSender
-	changed.content, changed.isSender = entry.Content, entry.Content.IsSender
+	changed.content, changed.isSender, changed.isUnproven = entry.Content, entry.Content.IsSender, entry.IsUnproven
 	changed.setUnconfirmed(entry.IsUnconfirmed)
 	changed.encoded = wire.Encode(describeMember(changed))
 	if own := r.outboxesByPrefix[changed.prefix]; own != nil && own.id == id {

@@ -83,7 +83,7 @@ func (o *outbox) fillPage(page *pb.RosterPage, query *pb.RosterQuery, now clock.
 	}
 	page.ListedAtUs = int64(r.getRosterTime(now))
 	for _, listed := range candidates {
-		if !wire.MatchesSearch(listed.userID, listed.profile.Name, query.Search) {
+		if listed.isUnproven || !wire.MatchesSearch(listed.userID, listed.profile.Name, query.Search) {
 			continue
 		}
 		if page.HasMore = len(page.Members) == int(query.Limit); page.HasMore {

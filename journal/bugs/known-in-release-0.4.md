@@ -27,7 +27,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K19 | A leaver in the first roster after a heal | [Fixed](overload/outdated-additions.md) for a request that follows the heal. [Open](../../test/known-issues/leaver-listed-after-a-heal) for one that precedes it | |
 | K20 | A paused write adds a leaver | [Open, with a test](../../test/known-issues/paused-write-adds-a-leaver) | SDKs of 0.2 are now refused |
 | K21 | A stale replica's answer releases a held addition | [Fixed](overload/outdated-additions.md) | |
-| K22 | A long grace period shows a member whose leave was lost | [Open, no test](../decisions/checking/seed-campaign.md) | Two scripted attempts did not reproduce it |
+| K22 | A long grace period shows a member whose leave was lost | [Fixed](recovery/unproven-members.md) | |
 | K23 | A forwarded renewal returns a member whose leave was lost | [Open, no test](tests/checker-excuses.md) | |
 | K24 | A lost kick returns before the next join | [Open, no test](../decisions/roster/lost-joins.md) | By reading, the reason is now `ENTRY_EXPIRED` |
 | K25 | Concurrent joins exceed `max_call_size` | [Open, with a test](../../test/known-issues/concurrent-joins-exceed-the-call-size) | |
@@ -50,7 +50,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K42 | Ghosts and expiries in overlapping crash loops | [Open, no test](../decisions/failures/large-server-leads.md) | Never reproduced |
 | K43 | A tester's P4 alerts in a crash loop | [Open, no test](nodes/nodes-leads.md) | Never reproduced |
 | K44 | One violation of P7 on a starved worker | [Open, no test](../decisions/speed/generator-speed.md) | Never reproduced |
-| K45 | A restart just after a peer's drops a live member | [Open, with a test](../../test/known-issues/consecutive-restarts-drop-a-member) | |
+| K45 | A restart just after a peer's drops a live member | [Fixed](recovery/unproven-members.md) | |
 | K46 | A stolen key before its retirement | [Open, with a test](../../test/known-issues/stolen-key-before-its-retirement) | Impossible before the report |
 | K47 | A malicious retirement revokes bans | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | |
 | K48 | Withheld promotions delay a ban | [Open, with a test](../../test/known-issues/hostile-server-delays-a-ban) | |

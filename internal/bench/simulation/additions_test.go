@@ -79,3 +79,116 @@ func TestStreamJustAfterAHealListsNoLeaver(t *testing.T) {
 		}
 	})
 }
+
+// P6: the device of server A resumes within the grace period, but after the start of server B.
+func TestRestartJustAfterAPeersRestartDropsNoLiveMember(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		time.Sleep(limits.GracePeriod)
+		a.disconnect()
+		f.Servers[serverA].Terminate()
+		f.requireNoError(f.Servers[serverA].Start())
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(limits.ConvergenceTimeout))
+		time.Sleep(100 * time.Millisecond)
+		f.Servers[serverB].Terminate()
+		f.requireNoError(f.Servers[serverB].Start())
+		time.Sleep(4 * time.Second)
+		f.Network.HealAll()
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b))
+		f.requireSameMembership(a, b)
+		if b.countChanges(client.MemberRemoved, a.id) > 0 {
+			f.Error("device b has removed the live member")
+		}
+	})
+}
+
+// P2, P3: the device of server A never returns, and server A records no leave for it.
+func TestAbsentMemberOfAPeerIsNeitherAddedNorKeptAfterARestart(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		time.Sleep(limits.GracePeriod)
+		a.disconnect()
+		for _, server := range []int{serverA, serverB} {
+			f.Servers[server].Terminate()
+			f.requireNoError(f.Servers[server].Start())
+			f.requireNoError(f.Servers[server].WaitUntilReady(limits.ConvergenceTimeout))
+		}
+		joiner := f.join(serverB, "joiner")
+		f.Servers[serverA].CutPower()
+		time.Sleep(limits.GracePeriod)
+		if joiner.countChanges(client.MemberAdded, a.id) > 0 || slices.Contains(b.listRoster(), a.id) {
+			f.Errorf("the joiner has added the absent member %d times, and device b has %v", joiner.countChanges(client.MemberAdded, a.id), b.listRoster())
+		}
+	})
+}
+
+// P3: the only copy of a fired lease is lost with the disk, and the late resumes of another call extend the grace period beyond 10 s.
+func TestJoinerInALongGracePeriodGetsNoMemberWhoseLeaveIsLost(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		others, home := slices.Concat(f.joinPairs(90)...), f.Servers[serverA]
+		f.createRoom()
+		leaver := f.join(serverA, "leaver")
+		time.Sleep(limits.GracePeriod)
+		f.requireNoError(home.CopyData(0))
+		leaver.host.PowerOff()
+		time.Sleep(limits.MaxSilence)
+		for _, other := range others {
+			f.Network.Cut(other.hostName, home.Name)
+		}
+		f.restartServer(serverA, restoreFirstCopy)
+		joiner := f.startDevice(deviceOptions{id: "joiner"})
+		time.Sleep(limits.ResumeGrace)
+		f.Network.HealAll()
+		time.Sleep(2 * limits.ConvergenceTimeout)
+		f.requireNoError(joiner.verifyResumed())
+		if joiner.countChanges(client.MemberAdded, leaver.id) > 0 {
+			f.Error("the joiner has added the member whose lease had fired")
+		}
+	})
+}
+
+// P3: the joiner meets the link that follows the heal.
+func TestJoinerJustAfterAHealGetsNoLeaver(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b, leaver := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverB, "leaver")
+		f.waitUntil(5*time.Second, f.verifyCall(a, b, leaver))
+		f.cutServer(serverB)
+		leaver.hangUp()
+		time.Sleep(6 * time.Second)
+		f.Network.HealAll()
+		joiner := f.join(serverA, "joiner")
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b, joiner))
+		if joiner.countChanges(client.MemberAdded, leaver.id) > 0 {
+			f.Error("the joiner has added the leaver")
+		}
+	})
+}
+
+// P3, P5: a joiner gets the local members at once, and agrees with its server on the others in time.
+func TestJoinerAgreesWithItsServerOnAnUnreachablePeer(t *testing.T) {
+	faults := map[string]func(*fixture){
+		"cut":       func(f *fixture) { f.cutServer(serverB) },
+		"slow link": func(f *fixture) { f.degradeLinks(serverB, memnet.Conditions{Latency: 2400 * time.Millisecond}) },
+		"hung disk": func(f *fixture) {
+			f.Servers[serverB].SetSyncDelay(20 * time.Second)
+			f.startDevice(deviceOptions{server: serverB, id: "writer"})
+		},
+	}
+	for name, beginFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				a, b := f.join(serverA, "a"), f.join(serverB, "b")
+				f.waitUntil(5*time.Second, f.verifyCall(a, b))
+				beginFault(f)
+				time.Sleep(8 * time.Second)
+				joiner := f.startDevice(deviceOptions{id: "joiner"})
+				f.waitUntil(time.Second, func() error { return verifyMedia([]*device{a}, []*device{joiner}) })
+				time.Sleep(limits.ConvergenceTimeout - time.Second)
+				if listed, watched := joiner.listRoster(), f.listWatchedDevices(serverA); !slices.Contains(listed, b.id) || !slices.Contains(watched, b.id) {
+					f.Errorf("the joiner has %v and a new stream has %v, expected device b in both", listed, watched)
+				}
+				f.Servers[serverB].SetSyncDelay(0)
+			})
+		})
+	}
+}

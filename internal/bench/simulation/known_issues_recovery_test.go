@@ -95,30 +95,6 @@ func TestRosterOfASlowlyLoadingRoomIsServedInTime(t *testing.T) {
 	})
 }
 
-// P6: the device of server A resumes within the grace period, but after the start of server B.
-func TestRestartJustAfterAPeersRestartDropsNoLiveMember(t *testing.T) {
-	simulateRoom(t, 2, func(f *fixture) {
-		a, b := f.join(serverA, "a"), f.join(serverB, "b")
-		time.Sleep(limits.GracePeriod)
-		a.disconnect()
-		f.Servers[serverA].Terminate()
-		f.requireNoError(f.Servers[serverA].Start())
-		f.requireNoError(f.Servers[serverA].WaitUntilReady(limits.ConvergenceTimeout))
-		time.Sleep(100 * time.Millisecond)
-		if !*omitsTrigger {
-			f.Servers[serverB].Terminate()
-			f.requireNoError(f.Servers[serverB].Start())
-		}
-		time.Sleep(4 * time.Second)
-		f.Network.HealAll()
-		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b))
-		f.requireSameMembership(a, b)
-		if b.countChanges(client.MemberRemoved, a.id) > 0 {
-			f.Error("device b has removed the live member")
-		}
-	})
-}
-
 // P5: the room's state is on the joiner's own server, and its other servers have no member in the call.
 func TestFirstJoinOfAnEmptyRoomNeedsNoFormerServer(t *testing.T) {
 	simulateRoom(t, 4, func(f *fixture) {

@@ -58,6 +58,7 @@ func listRooms(rooms map[string]*Room) (updates []*pb.RoomUpdate) {
 		for entry := range r.roster.ListPublished() {
 			whole.Entries = append(whole.Entries, newRoomEntry(entry))
 		}
+		r.appendRetainedEntries(whole)
 		r.describeUndecidedEntries(whole, true)
 		updates = append(updates, whole)
 	}

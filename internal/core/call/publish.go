@@ -45,6 +45,9 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 		r.moderators, r.description = r.describeState()
 		update.Moderators, update.Description, r.HasPublishedState = r.moderators, r.description, true
 	}
+	if !r.isPublished {
+		r.appendRetainedEntries(update)
+	}
 	r.describeUndecidedEntries(update, !r.isPublished)
 	if len(changes) > 0 || len(update.Origins) > 0 || update.Moderators != nil {
 		m.roomUpdates = append(m.roomUpdates, update)
@@ -61,14 +64,26 @@ func (r *Room) describeState() (*pb.Moderators, *pb.RoomDescription) {
 func newRoomEntry(entry *roster.Entry) *pb.RoomEntry {
 	return &pb.RoomEntry{
 		MembershipId: entry.ID[:], UserId: entry.UserID, Content: entry.GetShownContent(), ServerName: entry.Origin.Source.Name, IsUnconfirmed: entry.IsUnconfirmed(),
-		StageRole: entry.Stage.Role,
+		StageRole: entry.Stage.Role, IsUnproven: entry.IsUnconfirmed() && !entry.IsListed(),
+	}
+}
+
+func (r *Room) appendRetainedEntries(update *pb.RoomUpdate) {
+	for _, entry := range r.RetainedEntries {
+		retained := newRoomEntry(entry)
+		retained.IsUnconfirmed, retained.IsUnproven = true, true
+		update.Entries = append(update.Entries, retained)
 	}
 }
 
 // attachJoiners answers the joins whose entries are shown. The others wait for the next renewal.
 func (m *Machine) attachJoiners(r *Room) {
-	// P3: after a known disk loss, an unresumed member may have left, so the first snapshot of a new membership waits for it.
+	// P3: an unresumed member that the API omits may have left, so the first snapshot of a new membership waits for the end of the hold,
+	// from which that member is unproven. An SDK of release 0.4 would then add it, so a known disk loss prolongs the wait.
 	mayShowLostLeaver := func() bool {
+		if stated := r.own.GetAbsences(); stated != nil && stated.IsHeld && (stated.Audience == roster.AudienceDevices || len(stated.Unlisted) > 0) {
+			return true
+		}
 		endsAt := m.recovery.GetGraceEndTime()
 		if m.now >= endsAt || endsAt.Sub(m.recovery.GetGraceStartTime()) > limits.ConvergenceTimeout { // P5
 			return false

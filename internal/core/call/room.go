@@ -66,6 +66,9 @@ type Room struct {
 	// UndecidedEntries has the hidden entries of other servers that the previous leader may have shown. The owner sets it, and passes
 	// a change to PublishRoom for each that it deletes.
 	UndecidedEntries []*roster.Entry
+	// RetainedEntries has the hidden entries of other servers that devices may have from before the start. The owner sets it before the
+	// first PublishRoom, and passes a change for each that it deletes.
+	RetainedEntries []*roster.Entry
 	// bound has the joins in the state joinBound, and some that have left it.
 	bound []*Join
 	// holdEndsAt is zero, or the time until which the call may wait for its absent members before a device that

@@ -79,6 +79,9 @@ func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster
 	// The states that a replay passes through would hide members and show them again (P3). No device waits for a
 	// removal from a room that was never published.
 	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay()) {
+		if !r.IsPublished {
+			entryRetainer{r}.retainAbsentEntries()
+		}
 		r.IsPublished = true
 		r.Stage.Refresh()
 		changes := r.Roster.TakeChanges()
@@ -87,6 +90,7 @@ func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster
 		}
 		notifyWatchers(r.ID, changes)
 		r.table.Listings.observeRoster(r)
+		changes = append(changes, entryRetainer{r}.releaseEntries()...)
 		r.table.Calls.PublishRoom(r.Call, append(changes, entryDecider{r}.decideEntries()...), r.TakeOriginChanges())
 	}
 }

@@ -77,7 +77,7 @@ func (r *Room) advanceSync() bool {
 	}
 	if ended&roomsync.LoadReasons != 0 {
 		r.table.Replication.HandleGraphChange(r.Room)
-	} else if ended.Has(roomsync.Entries) || ended.Has(roomsync.UndecidedEntries) {
+	} else if ended.Has(roomsync.Entries) || ended.Has(roomsync.UndecidedEntries) || ended.Has(roomsync.RetainedEntries) {
 		r.MarkDirty()
 	}
 	hasMarkers := r.Backlog.advanceFetchMarkers()
@@ -122,6 +122,8 @@ func (r roomFacts) GetProgress(reason roomsync.Reason) roomsync.Progress {
 		// P8: resumes wait, so a late adoption adds only the shorter timeout.
 		progress := max(roomsync.Unanswered, selectProgress(r.sync.FollowsOutage(r.table.Now), roomsync.Fetching))
 		return selectProgress(slices.ContainsFunc(r.Call.UndecidedEntries, entryDecider(r).awaitsDecision), progress)
+	case roomsync.RetainedEntries:
+		return selectProgress(len(r.Call.RetainedEntries) > 0, roomsync.Fetching)
 	default:
 		return selectProgress(r.Backlog.hasUnfinishedBacklog(), roomsync.Missing)
 	}

@@ -21,6 +21,8 @@ const (
 	OutageEntries
 	// UndecidedEntries is the wait of a new leader for the renewal of entries that its predecessor may have shown.
 	UndecidedEntries
+	// RetainedEntries is the wait of a starting server for the resumes of another server's absent members. It blocks no operation.
+	RetainedEntries
 	timedReasonCount
 
 	// OutagePeers holds while a participant has not named its events since the last outage that preceded the request.

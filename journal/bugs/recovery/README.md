@@ -41,3 +41,4 @@
 - [An outdated marker proved an old disk](outdated-marker-proves-an-old-disk.md)
 - [A restart of the only mirror ended the wait for its quota](mirror-restart-ends-the-quota-wait.md)
 - [Two full mirrors waited for each other](full-mirrors-wait-for-each-other.md)
+- [After a start, devices gained a leaver or lost a live member that had not resumed](unproven-members.md)
