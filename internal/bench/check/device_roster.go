@@ -79,7 +79,7 @@ func (d *Device) addToRoster(now time.Duration, m *membership) {
 	d.dateChange(m, now)
 }
 
-// checkGhost judges an addition of m that does not repeat what the device's server showed in the last ghostLimit.
+// checkGhost judges an addition of m. Only within the allowance of their path may it repeat what the device's server showed in the last ghostLimit.
 // A device that could not read during that time may still be reading older changes.
 func (d *Device) checkGhost(now time.Duration, m *membership) {
 	c, leftAt, since := d.call, m.leftAt.load(), now-ghostLimit
@@ -90,7 +90,8 @@ func (d *Device) checkGhost(now time.Duration, m *membership) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	server := c.getServer(d.home)
-	if view := m.getView(server.slot); !view.isPresent && view.changedAt < since && !c.isSecondHand(m, server, now) {
+	view, isSettled := m.getView(server.slot), c.timeline.getPath(m.home, d.home).settled.contains(now)
+	if (isSettled || !view.isPresent && view.changedAt < since) && !c.isSecondHand(m, server, now) {
 		c.violations.add(RuleGhost, now, m, "the device of %v added %v, whose leave was recorded at %v", d.current.Load(), m, seconds(leftAt))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -13,12 +14,9 @@ import (
 // UpdateCutOff decides, at each tick, whether a timely renewal of p is still to be expected. The last two arguments describe its
 // link. A peer whose renewals are only late is not cut off, since its leaves are on their way.
 func (m *Machine) UpdateCutOff(p *Peer, outages *roomsync.Outages, roundTrip time.Duration, hasWaitingEvents bool) {
-	if !p.isLinked {
-		p.isCutOff = (p.unlinkedAt == 0 || m.now.Sub(p.unlinkedAt) >= roomsync.AnswerTimeout) && outages.IsSilent(p.Name, false, m.now)
-		return
-	}
-	// A linked peer that does not renew commits nothing: it is starting, or its disk hangs.
-	isSilent := !hasWaitingEvents && m.now.Sub(p.heardAt) >= roomsync.MaxSilence && m.now.Sub(max(p.linkedAt, outages.GetEndTime())) >= roomsync.AnswerTimeout
+	// Each commit of a peer is followed by a renewal. So one that sends none has none, even with a link: it is starting, or its disk hangs.
+	isSilent := !hasWaitingEvents && m.now.Sub(p.heardAt) > limits.MaxAdditionAge &&
+		(m.now.Sub(outages.GetEndTime()) >= roomsync.AnswerTimeout || !p.isLinked && outages.IsSilent(p.Name, false, m.now))
 	p.isCutOff = isSilent || roundTrip > outageThreshold
 }
 

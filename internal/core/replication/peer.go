@@ -46,8 +46,8 @@ type Peer struct {
 	// isCutOff is the last result of UpdateCutOff, and publishedIsCutOff the one that the edges have.
 	isCutOff, publishedIsCutOff bool
 
-	isLinked             bool
-	linkedAt, unlinkedAt clock.Time
+	isLinked bool
+	linkedAt clock.Time
 	// renewalSentAt is when the present link last carried a renewal, and signedRenewalSentAt a signed one, or zero.
 	renewalSentAt, signedRenewalSentAt clock.Time
 	// linkEpoch grows with each new link.
@@ -141,7 +141,6 @@ func (m *Machine) chargeWork(p *Peer, eventCount int) {
 func (m *Machine) HandleLinkUp(p *Peer) {
 	p.isLinked, p.linkedAt, p.renewalSentAt, p.signedRenewalSentAt = true, m.now, 0, 0
 	p.linkEpoch++
-	p.isCutOff = false
 	p.PreviousLinkServedAt = p.ServedAt
 	// A peer renews only while it shares a loaded room. Without an entry, an old renewal would make its other calls seem expired.
 	if p.HasEntries() {
@@ -156,7 +155,6 @@ func (m *Machine) HandleLinkUp(p *Peer) {
 // events may be lost with the link.
 func (m *Machine) HandleLinkDown(p *Peer) {
 	p.isLinked, p.frames, p.unreachableOrigins, p.deferredRooms = false, nil, nil, nil
-	p.unlinkedAt = m.now
 	clear(p.awaitingRenewal)
 	clear(p.postponed[:])
 	clear(p.deferred[:])

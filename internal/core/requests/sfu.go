@@ -8,6 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/sfuticket"
@@ -76,7 +77,7 @@ func (q SFURequests) GetMembershipStates(ctx context.Context, request *pb.GetMem
 		response.IsInRoom, response.States = r != nil && r.Own.IsParticipant, make([]*pb.MembershipState, len(ids))
 		for index, id := range ids {
 			if response.States[index] = (&pb.MembershipState{}); r != nil {
-				r.describeMembership(id, response.States[index])
+				r.describeMembership(id, response.States[index], s.rooms.Now)
 			}
 		}
 		return nil
@@ -91,10 +92,10 @@ func decodeMembershipID(encoded []byte) (id event.MembershipID, err error) {
 	return event.MembershipID(encoded), nil
 }
 
-func (r *Room) describeMembership(id event.MembershipID, state *pb.MembershipState) {
+func (r *Room) describeMembership(id event.MembershipID, state *pb.MembershipState, now clock.Time) {
 	for _, origin := range r.Origins {
 		if entry := origin.Entries.Find(id); entry != nil {
-			state.UserId, state.MaySend, state.IsListed = entry.UserID, entry.MaySend(), entry.IsListed()
+			state.UserId, state.MaySend, state.IsListed = entry.UserID, entry.MaySend(), entry.IsListed() && !isOutdated(origin.GetEvidenceTime(now, true), now)
 			if !entry.IsShown() {
 				state.LeaveReason = r.findFinalExclusion(entry)
 			}

@@ -22,6 +22,8 @@ The date existed already: the last first-hand renewal that covered the room, whi
 P3 also requires that a reader agrees with its server within 10 s, and the server shows a cut-off peer's members for 35 s. So the evidence is waived for a peer that is cut off, after the reader has waited for a new link.
 A reader that begins after a heal meets that link. One that began earlier [can still miss it](../../../test/known-issues/leaver-listed-after-a-heal), and so can an API read at a round trip of over about 250 ms.
 
+The first definition gave each new link 2 s before its peer counted as cut off. A crash loop then never did, and a device lacked a member for over 10 s (seed 16 of `TestCrashLoopSchedules`). Only renewals count now.
+
 A peer whose renewals are late is not cut off. Its members stay held for as long as that lasts: a joiner then lacks live members, whose keys it could not get anyway, and gains no leaver.
 
 ## What stays
