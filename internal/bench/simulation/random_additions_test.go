@@ -139,6 +139,7 @@ func TestAdditionAgeSchedules(t *testing.T) {
 						members = append(members, f.join(serverB, fmt.Sprint("member", round, "-", index)))
 					}
 					duration := 6*time.Second + time.Duration(random.IntN(8000))*time.Millisecond
+					lost := f.findLeaderNode()
 					endDelay := f.beginRandomDelay(random, duration, readers)
 					for step, endsAt := 0, time.Now().Add(duration); time.Now().Before(endsAt); step++ {
 						name := fmt.Sprint(round, "-", step)
@@ -161,7 +162,6 @@ func TestAdditionAgeSchedules(t *testing.T) {
 						time.Sleep(200*time.Millisecond + time.Duration(random.IntN(800))*time.Millisecond)
 					}
 					if random.IntN(2) == 0 {
-						lost := f.findLeaderNode()
 						lost.Crash()
 						endDelay()
 						time.Sleep(limits.ConvergenceTimeout)

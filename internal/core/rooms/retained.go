@@ -11,15 +11,17 @@ import (
 
 // A starting server shows no absent member of another server, since no renewal covers it. Its devices may have that member from
 // before the start, and a snapshot without it would remove it (P6). So the edges get it as an unproven entry, which no device
-// gains (P3), until its device has resumed or roomsync.FetchTimeout has passed.
+// gains (P3), until its device has resumed or roomsync.FetchTimeout has passed since the start.
 
 // entryRetainer maintains call.Room.RetainedEntries.
 type entryRetainer struct{ *Room }
 
 // retainAbsentEntries precedes the room's first publication.
 func (r entryRetainer) retainAbsentEntries() {
-	if r.table.GetPublishedRoom != nil || r.Own.Entries.CountEntries() == 0 {
-		return // A new leader has inherited the shown entries.
+	// A new leader has inherited the shown entries. P2: such a member may be long silent, which only the allowance of the start permits.
+	startedAt := r.table.Recovery.GetStartTime()
+	if r.table.GetPublishedRoom != nil || r.table.Now.Sub(startedAt) >= roomsync.FetchTimeout || r.Own.Entries.CountEntries() == 0 {
+		return
 	}
 	for _, remote := range r.ListRemoteOrigins() {
 		if !remote.Entries.HasHiddenAbsentEntry() {
@@ -31,7 +33,10 @@ func (r entryRetainer) retainAbsentEntries() {
 			}
 		}
 	}
-	r.StartSync(roomsync.RetainedEntries)
+	if len(r.Call.RetainedEntries) > 0 {
+		r.sync.Start(roomsync.RetainedEntries, startedAt)
+		r.markTimed()
+	}
 }
 
 // releaseEntries returns a removal for each retained entry that ends without being shown.

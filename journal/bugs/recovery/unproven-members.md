@@ -12,6 +12,8 @@
 **Fix.** Such a member is *unproven*: it has an origin whose [age](../../decisions/failures/addition-age.md) is always outdated, so a device keeps it and never adds it. That covers each own unresumed member that the API omits,
 and for 8 s after a start the absent members of other servers. During a call's hold its members keep their origin, so a new join waits for the end of the hold.
 
+The 8 s first counted from the room's publication. A server that had waited for its mirrors then kept a long silent member beyond its allowance (P2, seed 12 of `TestProviderOutageSchedules`).
+
 **Cost.** After a restart, a new join of a call with an unresumed member that the API omits waits for up to 5 s, in which it could get no local key anyway. An SDK of release 0.4 adds unproven members.
 
 **Tests.** `TestJoinerInALongGracePeriodGetsNoMemberWhoseLeaveIsLost`, `TestRestartJustAfterAPeersRestartDropsNoLiveMember` and `TestAbsentMemberOfAPeerIsNeitherAddedNorKeptAfterARestart`.
