@@ -902,7 +902,7 @@ type WatchRostersResponse struct {
 	Changes []*RosterChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// In the first response: this server's memberships that have not left, but are not on a roster until their
 	// devices are back after its start or its stall. In a room that is still loading, also those of other servers.
-	// A later change adds each, or gives its leave.
+	// So are the members of a server whose events arrive over 4.5 s late. A later change adds each, or gives its leave.
 	AbsentMembers []*RosterChange `protobuf:"bytes,2,rep,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

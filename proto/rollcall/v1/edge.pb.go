@@ -1103,6 +1103,8 @@ type RoomEntry struct {
 	ServerName   string                 `protobuf:"bytes,4,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
 	// The confirmations of its server leave it out.
 	IsUnconfirmed bool `protobuf:"varint,5,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// With `is_unconfirmed`: the member may have left at any time, and the API omits it. A device keeps it, but does not add it.
+	IsUnproven bool `protobuf:"varint,260,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
 	// `content` has the `is_sender` and the `hand_raised_at_us` that the stage leaves in effect.
 	StageRole     StageRole `protobuf:"varint,45,opt,name=stage_role,json=stageRole,proto3,enum=rollcall.v1.StageRole" json:"stage_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1174,6 +1176,13 @@ func (x *RoomEntry) GetIsUnconfirmed() bool {
 	return false
 }
 
+func (x *RoomEntry) GetIsUnproven() bool {
+	if x != nil {
+		return x.IsUnproven
+	}
+	return false
+}
+
 func (x *RoomEntry) GetStageRole() StageRole {
 	if x != nil {
 		return x.StageRole
@@ -1196,7 +1205,7 @@ type RoomOrigin struct {
 	RenewedAtUs int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	// Set only on the way from an edge to a new leader: that of the last ServerRenewal.
 	SignedRenewal *SignedRenewal `protobuf:"bytes,11,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
-	// The last first-hand renewal, full or partial. Only the next leader needs it.
+	// The last first-hand renewal, full or partial. The roster has every leave of the server from before it.
 	CoveredAtUs int64 `protobuf:"varint,13,opt,name=covered_at_us,json=coveredAtUs,proto3" json:"covered_at_us,omitempty"`
 	// The members whose TTL counts from neither `renewed_at_us` nor `covered_at_us`. Only the next leader needs them.
 	EntryDates    []*EntryDates `protobuf:"bytes,14,rep,name=entry_dates,json=entryDates,proto3" json:"entry_dates,omitempty"`
@@ -1374,6 +1383,8 @@ type ServerRenewal struct {
 	RenewedAtUs int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	// The next leader forwards it if the server is unreachable.
 	SignedRenewal *SignedRenewal `protobuf:"bytes,11,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
+	// No timely renewal of the server is to be expected.
+	IsCutOff      bool `protobuf:"varint,260,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1466,13 @@ func (x *ServerRenewal) GetSignedRenewal() *SignedRenewal {
 		return x.SignedRenewal
 	}
 	return nil
+}
+
+func (x *ServerRenewal) GetIsCutOff() bool {
+	if x != nil {
+		return x.IsCutOff
+	}
+	return false
 }
 
 type SessionOutput struct {
@@ -1908,14 +1926,16 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"b\n" +
 	"\vRoomRemoval\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12.\n" +
-	"\aremoval\x18\x02 \x01(\v2\x14.rollcall.v1.RemovalR\aremoval\"\xfa\x01\n" +
+	"\aremoval\x18\x02 \x01(\v2\x14.rollcall.v1.RemovalR\aremoval\"\x9c\x02\n" +
 	"\tRoomEntry\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x120\n" +
 	"\acontent\x18\x03 \x01(\v2\x16.rollcall.v1.CallEntryR\acontent\x12\x1f\n" +
 	"\vserver_name\x18\x04 \x01(\tR\n" +
 	"serverName\x12%\n" +
-	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\x125\n" +
+	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\x12 \n" +
+	"\vis_unproven\x18\x84\x02 \x01(\bR\n" +
+	"isUnproven\x125\n" +
 	"\n" +
 	"stage_role\x18- \x01(\x0e2\x16.rollcall.v1.StageRoleR\tstageRole\"\x9b\x03\n" +
 	"\n" +
@@ -1937,7 +1957,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"EntryDates\x12/\n" +
 	"\x13membership_prefixes\x18\x01 \x03(\x06R\x12membershipPrefixes\x12&\n" +
 	"\x0fabsent_since_us\x18\x02 \x01(\x03R\rabsentSinceUs\x12&\n" +
-	"\x0fforwarded_at_us\x18\x03 \x01(\x03R\rforwardedAtUs\"\xd6\x02\n" +
+	"\x0fforwarded_at_us\x18\x03 \x01(\x03R\rforwardedAtUs\"\xf5\x02\n" +
 	"\rServerRenewal\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12&\n" +
@@ -1947,7 +1967,9 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x11acknowledges_keys\x18\x15 \x01(\bR\x10acknowledgesKeys\x12\"\n" +
 	"\rrenewed_at_us\x18\n" +
 	" \x01(\x03R\vrenewedAtUs\x12A\n" +
-	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewalB\x13\n" +
+	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\x12\x1d\n" +
+	"\n" +
+	"is_cut_off\x18\x84\x02 \x01(\bR\bisCutOffB\x13\n" +
 	"\x11_protocol_version\"\xf6\x02\n" +
 	"\rSessionOutput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x129\n" +
