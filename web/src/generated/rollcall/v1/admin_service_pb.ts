@@ -361,7 +361,7 @@ export type WatchRostersResponse = Message<"rollcall.v1.WatchRostersResponse"> &
   /**
    * In the first response: this server's memberships that have not left, but are not on a roster until their
    * devices are back after its start or its stall. In a room that is still loading, also those of other servers.
-   * A later change adds each, or gives its leave.
+   * So are the members of a server whose events arrive over 4.5 s late. A later change adds each, or gives its leave.
    *
    * @generated from field: repeated rollcall.v1.RosterChange absent_members = 2;
    */
