@@ -105,8 +105,12 @@ func (e *Engine) advanceRecovery() {
 	// The first catch-up of a run also delays its leases and renewals, so no peer prolongs it.
 	isAwaitingNode := !e.recovery.HasCaughtUp() && e.options.IsAwaitingNode != nil && e.options.IsAwaitingNode(e.loop.Now)
 	if e.recovery.GetPhase() == recovery.CatchingUp && !isAwaitingNode && (!e.recovery.HasCaughtUp() || !e.isAwaitingLeaves()) {
-		if e.recovery.CheckCatchUp(e.loop.Now, e.isAwaitingPeer()) {
+		isAwaiting := e.isAwaitingPeer()
+		if e.recovery.CheckCatchUp(e.loop.Now, isAwaiting) {
 			e.rooms.MarkAllDirty()
+			if isAwaiting {
+				e.options.Logger.Info("the catch-up has timed out", "awaited_rooms_by_peer", countAwaitedRooms(e))
+			}
 		}
 	}
 	e.calls.DecideResumes()
@@ -132,6 +136,19 @@ func (e *Engine) isAwaitingPeer() bool {
 		}
 	}
 	return false
+}
+
+// countAwaitedRooms returns, by peer name, the rooms that a peer has yet to renew.
+func countAwaitedRooms(e *Engine) map[string]int {
+	counts := make(map[string]int)
+	for _, r := range e.rooms.Loaded {
+		for _, remote := range r.ListRemoteOrigins() {
+			if e.replication.IsAwaitingPeer(r.Room, func(p *replication.Peer) bool { return p == remote.Peer }) {
+				counts[remote.Peer.Name]++
+			}
+		}
+	}
+	return counts
 }
 
 // ContinueLeases is call.Machine.ContinueLeases. It must precede Run.

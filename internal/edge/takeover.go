@@ -3,12 +3,17 @@ package edge
 import (
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// minApplierRoomCount is the least rooms that are worth a goroutine.
+const minApplierRoomCount = 128
 
 // takeover brings the edge's rooms up to date with a new core, one room at a time. A room is pending until that core's first
 // update of it, which lists the whole roster. Link.applyMutex guards the fields.
@@ -24,10 +29,12 @@ type takeover struct {
 // applyRooms applies the rooms of batch.
 func (t *takeover) applyRooms(batch *pb.CoreBatch, convertTime func(clock.Time) clock.Time) {
 	e := t.link.edge
+	updates := batch.Rooms
 	if batch.IsComplete {
 		t.markAllPending()
+		updates = e.addRooms(updates, convertTime)
 	}
-	for _, update := range batch.Rooms {
+	for _, update := range updates {
 		r := e.findRoom(update.RoomId)
 		_, isPending := t.pendingRooms[r]
 		switch {
@@ -56,6 +63,28 @@ func (t *takeover) applyRooms(batch *pb.CoreBatch, convertTime func(clock.Time) 
 		e.leases.deleteUnlisted()
 		e.options.Logger.Debug("the core has updated every room")
 	}
+}
+
+// addRooms applies, on every thread, the updates of a complete batch whose rooms the edge lacks, as it does all after a start. It returns the others.
+func (e *Edge) addRooms(updates []*pb.RoomUpdate, convertTime func(clock.Time) clock.Time) (others []*pb.RoomUpdate) {
+	var added []*pb.RoomUpdate
+	for _, update := range updates {
+		if update.IsStale || update.IsUnloaded || e.findRoom(update.RoomId) != nil {
+			others = append(others, update)
+		} else {
+			added = append(added, update)
+		}
+	}
+	var appliers sync.WaitGroup
+	for part := range slices.Chunk(added, max(len(added)/runtime.GOMAXPROCS(0)+1, minApplierRoomCount)) {
+		appliers.Go(func() {
+			for _, update := range part {
+				e.ensureRoom(update.RoomId).applyUpdate(update, false, convertTime)
+			}
+		})
+	}
+	appliers.Wait()
+	return others
 }
 
 func (t *takeover) markAllPending() {

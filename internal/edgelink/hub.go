@@ -29,6 +29,7 @@ type Hub struct {
 	options Options
 	core    Core
 	local   *edge.Link
+	encoder roomEncoder
 
 	mutex sync.Mutex // guards streams
 	// streams has the latest stream of each linked follower, by its edge ID.
@@ -99,7 +100,7 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 	}
 	defer h.removeStream(first.EdgeId, opened)
 	attached := h.core.AttachEdge(first.RosterDigests, func(batch *pb.CoreBatch) {
-		s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_CoreBatch{CoreBatch: batch}})
+		s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_CoreBatch{CoreBatch: h.encoder.prepareBatch(batch)}})
 	})
 	defer attached.Close()
 	batches := newInbox()

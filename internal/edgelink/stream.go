@@ -99,7 +99,7 @@ func (s *stream) acknowledgeRequests(handledCount uint64) {
 
 func (s *stream) readMessage() (*pb.EdgeLinkMessage, clock.Dating, error) {
 	message := &pb.EdgeLinkMessage{}
-	if err := link.ReadMessage(s.reader, message); err != nil {
+	if err := readLinkMessage(s.reader, message); err != nil {
 		return nil, clock.Dating{}, err
 	}
 	s.mutex.Lock()

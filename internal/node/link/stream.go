@@ -54,6 +54,26 @@ func ReadMessage(input *bufio.Reader, message proto.Message) error {
 	return protodelim.UnmarshalOptions{MaxSize: maxMessageSize}.UnmarshalFrom(input, message)
 }
 
+// ReadLargeMessage reads the next message without decoding it, if it has at least minSize bytes. Otherwise, and if its size is
+// invalid, it returns nil and leaves the message to ReadMessage.
+func ReadLargeMessage(input *bufio.Reader, minSize uint64) ([]byte, error) {
+	var size uint64
+	var headerSize int
+	for peekSize := 1; headerSize == 0; peekSize++ {
+		header, err := input.Peek(peekSize)
+		if err != nil {
+			return nil, err
+		}
+		size, headerSize = binary.Uvarint(header)
+	}
+	if size < minSize || size > maxMessageSize {
+		return nil, nil
+	}
+	encoded := make([]byte, uint64(headerSize)+size)
+	_, err := io.ReadFull(input, encoded)
+	return encoded[headerSize:], err
+}
+
 // Writer queues messages, and writes all that are waiting at once. The reader gets a prefix of them.
 type Writer struct {
 	wakeup chan struct{}
