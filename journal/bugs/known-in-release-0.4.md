@@ -89,7 +89,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K81 | A device without a mark waits among joiners | [Open, with a test](../../test/known-issues/unmarked-device-in-overload) | |
 | K82 | A flood of joiners mutes members | [Open, with a test](../../test/known-issues/flood-of-joiners-mutes-members) | |
 | K83 | A node's loss under a packet limit | [Open, with a test](../../test/known-issues/node-loss-under-a-packet-limit) | |
-| K84 | A sudden packet limit starts a lasting overload | [Open, no test](../decisions/failures/node-loss-detection.md) | |
+| K84 | A sudden packet limit starts a lasting overload | [Open, with a test](../../test/known-issues/sudden-packet-limit) | |
 | K85 | A hung lookup of the mark's subdomain delays a dial | [Open, no test](../decisions/failures/known-limits.md) | |
 | K86 | A pause ends a call whose token has expired | [Open, with a test](../../test/known-issues/expired-token-ends-a-call) | |
 | K87 | Wrongful leaves after losses of a majority | [Open, no test](../decisions/checking/seed-campaign.md) | Seeds 810011 and 936002 |

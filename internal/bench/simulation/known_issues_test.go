@@ -53,6 +53,21 @@ func TestDevicesOfALostNodeSettleInTimeUnderAShortPacketBudget(t *testing.T) {
 	})
 }
 
+// P3, P5: each node can afford one write for each of its devices and second, and no node is lost.
+func TestSuddenPacketLimitDisconnectsNoDevice(t *testing.T) {
+	simulate(t, Options{ServerCount: 1, NodeCounts: []int{3}}, func(f *fixture) {
+		members := slices.Concat(f.joinPairs(225)...)
+		time.Sleep(limits.GracePeriod)
+		for _, node := range f.Servers[serverA].Nodes {
+			node.host.SetPacketLimit(230, 11)
+		}
+		time.Sleep(limits.ConvergenceTimeout)
+		if count := countUnjoined(members); count > 0 {
+			f.Errorf("%d devices are disconnected 10 s after the limit began", count)
+		}
+	})
+}
+
 // P1, P8: TestJoinOnADistantPeerSurvivesAFailover on a large server.
 func TestJoinOnADistantPeerReachesADeferredRoom(t *testing.T) {
 	simulateSlowAdoption(t, func(f *nodeFixture) { f.requireJoinAcrossAFailover(0, func() {}) })

@@ -41,3 +41,42 @@ The faster growth after a congestion changed no time there. Its gain after a pas
 | A starved device made further dials while the answer to its first was unread: 2.3 sockets for each device on three cores. | It waits while a dial has unread input. |
 
 I first let any answered dial postpone the others by 1 s. A proxy in front of each hung node answers too, which would have broken the sweep's bound.
+
+## The phases of a restart
+
+These are from that run on separate machines, before the changes, in seconds from the start. The server had 9,554 active rooms and 39 peers.
+
+| Phase | Ends at | Limited by |
+| --- | --- | --- |
+| Opening the store, and the election | 0.4 | The nodes' reports |
+| Loading the rooms | About 1.6 | 1.8 CPU-seconds of reads in parallel, and 0.4 on the event loop |
+| Links, and the mirrors' answers | 2.0 | Round trips |
+| Catching up with the peers | 4.2 | Its timeout of 2 s, and one finalisation of all rooms. Half of the devices had resumed at the core by then |
+| The edges' first batch | About 5.2 | Encoding 0.4 s, decoding 0.3 s and applying 0.3 s, by the profiles |
+| `WatchRosters` | 6.4 or later | The SDK gave up its first streams after 5 s |
+| The last resumes | About 10, when joins were admitted again | The packet budget |
+
+A TLS handshake cost 0.5 to 0.7 ms there, which is its floor. `net/http` added a tenth.
+
+## The first batch
+
+Every resume waits for the batch with all rosters. The leader encoded it once for each follower, under the lock that its heartbeats need, and each follower decoded and applied it on one thread.
+Its rooms are now encoded once, and all three stages use every thread. The message on the wire is the same, so release 0.4 reads it.
+`BenchmarkFirstBatch` has 100,000 members and four followers. These are three alternating runs on three cores, in ms.
+
+| Stage | Before | After |
+| --- | --- | --- |
+| Encode | 87, 103, 98 | 52, 53, 49 |
+| Decode | 75, 78, 85 | 35, 38, 36 |
+| Apply | 138, 104, 108 | 65, 64, 61 |
+
+| Not built | Reason |
+| --- | --- |
+| Links during the load, as in a failover | It saves four round trips. The peers would meanwhile wait for a mirror that has a link and does not answer |
+| Serving each room once its own peers have answered | The verdict on the log, and the first renewal, concern all rooms. The server now logs which peers a timed-out catch-up was waiting for |
+
+## What stays open
+
+On a host that carries about one packet a second for each device, the dials that late heartbeats cause [sustain an overload](../../../test/known-issues/sudden-packet-limit). I tried a floor of a fifth after 4 s of losses.
+With 1,200 simulated devices on three nodes of 500 packets a second, that ended the overload within 40 and 60 s in two runs of three, against none of six without it. Both relapsed when the heartbeats returned a minute later,
+and the time after the loss of a node did not improve. It was not kept, since a lower floor also slows the recovery from the losses that a storm of dials causes on any host.
