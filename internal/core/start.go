@@ -29,10 +29,12 @@ const (
 	urgencyCheckInterval = limits.LeaseDelay - urgentLeaseAge
 	// urgentRenewalAge is the same for another server's renewal, since its entries expire only in an adopted room.
 	urgentRenewalAge = limits.EntryTTL - limits.MaxSilence/2
-	// The urgent rooms are adopted between these times after a takeover's start, at the latest. Other servers' members are confirmed
-	// only in adopted rooms (P5), and streams of many rosters wait for them (P3). The other rooms follow until adoptionDeadline.
-	urgentAdoptionStart, urgentAdoptionDeadline = 1500 * time.Millisecond, 5 * time.Second
-	adoptionDeadline                            = limits.ConvergenceTimeout
+	// urgentAdoptionDeadline is the time after a takeover's start by which the urgent rooms should be adopted. Other servers' members are
+	// confirmed only in adopted rooms (P5), and streams of many rosters wait for them (P3). adoptionDeadline is that of the others.
+	urgentAdoptionDeadline, adoptionDeadline = 4 * time.Second, limits.ConvergenceTimeout
+	// scheduledAdoptionDuration is what the schedule allows for all rooms. It begins as late as the deadlines then permit, and
+	// not before adoptionScheduleStart.
+	scheduledAdoptionDuration, adoptionScheduleStart = 3500 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // listDeferredRooms returns them in the order of their adoption, or nil if the engine has stopped.
@@ -56,12 +58,11 @@ func (e *Engine) adoptRooms(rooms []preload.Room) error {
 // isAdoptionDue reports whether the adoption runs a task although another lane has a task. At first the loop belongs to the
 // resumes and joins that the failover has held up. Then the adoption keeps to a schedule, with up to half of the loop.
 func (e *Engine) isAdoptionDue() bool {
-	start, deadline := urgentAdoptionDeadline, adoptionDeadline
-	if e.rooms.Deferred.HasUrgentRoom() {
-		start, deadline = urgentAdoptionStart, urgentAdoptionDeadline
+	deferred, age := &e.rooms.Deferred, e.loop.Now.Sub(e.options.StartedAt)
+	isLate := func(share float64, deadline time.Duration) bool {
+		return share > 0 && age >= adoptionScheduleStart && age+time.Duration(share*float64(scheduledAdoptionDuration)) > deadline
 	}
-	remainingShare := float64(deadline-e.loop.Now.Sub(e.options.StartedAt)) / float64(deadline-start)
-	return e.rooms.Deferred.GetRemainingShare() > remainingShare && e.loop.Now.Sub(e.adoptedAt) >= maxTaskDuration
+	return (isLate(deferred.GetUrgentShare(), urgentAdoptionDeadline) || isLate(deferred.GetRemainingShare(), adoptionDeadline)) && e.loop.Now.Sub(e.adoptedAt) >= maxTaskDuration
 }
 
 // adoptRoomGroup reads the rooms that are not preloaded outside any iteration. An error stops the engine.

@@ -132,8 +132,12 @@ func (l *Link) checkBacklog(now clock.Time) (longestWait, resumeWait time.Durati
 // shedRequests refuses the requests of class that have waited too long, which costs the core nothing. Their retries follow the
 // waiting requests of higher classes, at twice the core's rate, since an SDK adds up to half of a hint and the core must not be idle.
 func (l *Link) shedRequests(class requestClass, requestDuration time.Duration, now clock.Time) {
+	maxWait := maxRequestWaits[class]
+	if l.takeover.hasDeferredRooms.Load() {
+		maxWait = maxRequestWaits[rejoinClass] // A failover's resumes end by themselves, and a retry would wait behind later joins.
+	}
 	l.mutex.Lock()
-	expired := l.queue.removeExpiredRequests(class, now.Add(-maxRequestWaits[class]))
+	expired := l.queue.removeExpiredRequests(class, now.Add(-maxWait))
 	l.dequeued.Broadcast()
 	minDelay := coreRetryDelay
 	for higher := range class {
@@ -144,7 +148,7 @@ func (l *Link) shedRequests(class requestClass, requestDuration time.Duration, n
 		l.edge.metrics.shedJoins.Inc()
 		delay, _ := reserveSlot(&l.drain.retryAt[class], now, requestDuration/2, maxRetryDelay)
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, min(minDelay+delay, maxRetryDelay),
-			"server %s is overloaded: the request has waited %v for the event loop", l.edge.self.name, maxRequestWaits[class])
+			"server %s is overloaded: the request has waited %v for the event loop", l.edge.self.name, maxWait)
 	})
 }
 

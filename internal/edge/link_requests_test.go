@@ -336,3 +336,21 @@ func TestRetryHintsFollowTheRateOfTheCore(t *testing.T) {
 		}
 	})
 }
+
+func TestJoinsWaitLongerWhileTheCoreAdoptsItsRooms(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		c.connectSlowCore(20*time.Millisecond, 0)
+		c.servers["a"].link.ApplyBatch(&pb.CoreBatch{HasDeferredRooms: true, Leases: &pb.LeaseUpdate{}}, func(at clock.Time) clock.Time { return at })
+		for range 400 {
+			d := c.openDevice()
+			d.send(d.newRequest(1, newWorkClass))
+		}
+		isShed := func(d *testDevice) bool { return d.listRefusals()[1] != nil }
+		time.Sleep(maxRequestWaits[rejoinClass] - overloadCheckInterval)
+		isShedEarly := slices.ContainsFunc(c.devices, isShed)
+		time.Sleep(3 * overloadCheckInterval)
+		if isShedLate := slices.ContainsFunc(c.devices, isShed); isShedEarly || !isShedLate {
+			c.Errorf("a join was shed before %v: %v, and after it: %v; expected false and true", maxRequestWaits[rejoinClass], isShedEarly, isShedLate)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -24,6 +25,8 @@ type takeover struct {
 	pendingRooms, staleRooms map[*room]struct{}
 	// hasRecentLeases is set if the lease replica was current when the link began. Otherwise it is so only once the core has listed every lease.
 	hasRecentLeases bool
+	// hasDeferredRooms is that of the last batch with leases. It needs no lock.
+	hasDeferredRooms atomic.Bool
 }
 
 // applyRooms applies the rooms of batch.
@@ -57,6 +60,9 @@ func (t *takeover) applyRooms(batch *pb.CoreBatch, convertTime func(clock.Time) 
 			t.finishRoom(omitted)
 			e.removeRoom(omitted.id)
 		}
+	}
+	if batch.Leases != nil {
+		t.hasDeferredRooms.Store(batch.HasDeferredRooms)
 	}
 	if t.pendingRooms != nil && len(t.pendingRooms) == 0 && batch.Leases != nil && !batch.HasDeferredRooms {
 		t.pendingRooms, t.staleRooms = nil, nil

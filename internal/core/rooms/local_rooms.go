@@ -26,9 +26,12 @@ type localRooms struct {
 	isEveryRoomUrgent bool
 }
 
-// HasUrgentRoom reports whether anything awaits the adoption of a deferred room.
-func (d *DeferredRooms) HasUrgentRoom() bool {
-	return d.urgentCount > 0 || d.isEveryRoomUrgent || d.isInGracePeriod()
+// GetUrgentShare is the part of GetRemainingShare whose adoption anything awaits.
+func (d *DeferredRooms) GetUrgentShare() float64 {
+	if d.isEveryRoomUrgent || d.isInGracePeriod() {
+		return d.GetRemainingShare()
+	}
+	return float64(d.urgentCount) / float64(max(d.initialCount, 1))
 }
 
 // isInGracePeriod reports whether a member of a local room may be absent, after a stall.
