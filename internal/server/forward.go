@@ -19,6 +19,9 @@ const (
 	failoverTimeout = 4 * time.Second
 	// maxPeerSilence exceeds the timeouts of a link and of its handshake.
 	maxPeerSilence = 20 * time.Second
+	// lostForwarderTimeout replaces the timeout of a link that passes through an unreachable node. It exceeds a link's heartbeat
+	// interval, because a node that only waits for its disk still forwards.
+	lostForwarderTimeout = 1300 * time.Millisecond
 	// maxForwardedPeerCount bounds the connections of other servers, which only the leader authenticates.
 	maxForwardedPeerCount = 4096
 )
@@ -63,6 +66,15 @@ func (n *nodeState) spliceToLeader(leader *node.Leader, socket net.Conn) {
 	n.splices.Store(socket, cancel)
 	defer n.splices.Delete(socket)
 	link.Splice(ctx, socket, dialed, maxPeerSilence)
+}
+
+// endLinksThroughLostNodes makes the leader dial those peers itself.
+func (n *nodeState) endLinksThroughLostNodes(status node.Status) {
+	for _, listed := range n.deviceNodes.ExtendStatus(status).Nodes {
+		if status.IsLeader && !listed.IsReachable {
+			n.links.CloseSilentForwards(listed.Address, lostForwarderTimeout)
+		}
+	}
 }
 
 // endSplices makes the peers dial again. They dial all nodes at once and keep the first link, which a slow node does not complete.

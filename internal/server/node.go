@@ -85,7 +85,7 @@ func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) 
 	if !settings.IsEnabled() {
 		return nil, nil
 	}
-	links, err := link.New(link.Options{ServerName: s.Config.ServerName, Secret: s.Secrets.StorageSecret, AddressOverrides: settings.AddressOverrides, Dial: s.Dial})
+	links, err := link.New(link.Options{ServerName: s.Config.ServerName, Address: settings.Address, Secret: s.Secrets.StorageSecret, AddressOverrides: settings.AddressOverrides, Dial: s.Dial})
 	if err != nil {
 		return nil, err
 	}

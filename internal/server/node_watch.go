@@ -104,6 +104,7 @@ func (s *server) watchNode(ctx context.Context, local member) {
 		if runErr == nil && probeWait >= repeatedStallTimeout {
 			current.leadership.SetUnreadyReason("its leader has stalled: " + stallProblem)
 		}
+		s.nodes.endLinksThroughLostNodes(status)
 		if !status.IsCutOff {
 			connectedAt = now
 			s.nodes.majority.recordContact(now)

@@ -78,6 +78,8 @@ func IsUnknownPurpose(err error) bool {
 // Options configure an Endpoint.
 type Options struct {
 	ServerName string
+	// Address is this node's.
+	Address string
 	// Secret is the server's storage secret.
 	Secret []byte
 	// AddressOverrides replaces the address of a node.
@@ -92,7 +94,9 @@ type Endpoint struct {
 	config    *tls.Config
 	accepted  map[Purpose]chan net.Conn
 	// spares maps an address to the chan net.Conn on which KeepSpare offers its connection.
-	spares     sync.Map
+	spares sync.Map
+	// forwarded has each open *forwardedConnection as a key.
+	forwarded  sync.Map
 	handshakes admission.HandshakeLimiter
 }
 
@@ -169,6 +173,9 @@ func (e *Endpoint) Dial(ctx context.Context, address string, purpose Purpose) (n
 func (e *Endpoint) startClient(ctx context.Context, socket net.Conn, address string, purpose Purpose) (net.Conn, error) {
 	config := e.config.Clone()
 	config.NextProtos = []string{string(purpose)}
+	if purpose == PurposePeer {
+		config.ServerName = computeNodeLabel(e.options.Address)
+	}
 	dialed := tls.Client(socket, config)
 	if err := dialed.HandshakeContext(ctx); err != nil {
 		socket.Close()
@@ -232,14 +239,18 @@ func (e *Endpoint) deliverSocket(ctx context.Context, socket net.Conn) bool {
 		}
 		purpose = PurposeEdge
 	}
+	var delivered net.Conn = connection{accepted, socket}
+	if purpose == PurposePeer {
+		delivered = e.trackForwarded(delivered, accepted.ConnectionState().ServerName)
+	}
 	select {
-	case e.accepted[purpose] <- connection{accepted, socket}:
+	case e.accepted[purpose] <- delivered:
 		return true
 	case <-time.After(handshakeTimeout):
-		return false
 	case <-ctx.Done():
-		return false
 	}
+	delivered.Close()
+	return false
 }
 
 // Listen returns a listener for the connections of one purpose.

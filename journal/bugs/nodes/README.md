@@ -32,6 +32,7 @@
 - [A late replay enforced bans and unbans that the same log reversed](late-replay-enforces-superseded-bans.md)
 - [A late replay enforced access rules that the same log superseded](late-replay-enforces-superseded-rules.md)
 - [A late replay undid a suspension if the lost rule's clock was ahead](late-replay-undoes-a-suspension.md)
+- [A link through a lost follower delayed a join beyond 5 s](link-through-a-lost-follower.md)
 - [A long history delayed a failover and muted the call](long-history-mutes-failover.md)
 - [Silent connections kept a server's nodes from connecting (K20)](node-handshake-slots.md)
 - [A deposed leader gave final refusals from old state](nodes-deposed-leader-refusals.md)
