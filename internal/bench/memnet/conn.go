@@ -159,9 +159,10 @@ func newConnPair(dialer, acceptor *Host, remote address) (dialed, accepted *conn
 func (c *conn) LocalAddr() net.Addr  { return c.local }
 func (c *conn) RemoteAddr() net.Addr { return c.remote }
 
-// checkUsable waits on changed while the host is paused, and then checks for a close and deadline.
+// checkUsable waits on changed while the host is paused, and then checks for a close and deadline. A throttle delays no write: virtual
+// time stands still if another goroutine waits for a mutex that the writer holds, as that of httputil.ReverseProxy does.
 func (c *conn) checkUsable(changed *condition, deadline *time.Time) error {
-	for c.host.isStopped() && !c.isClosed {
+	for isWrite := deadline == &c.writeDeadline; (c.host.isPaused || c.host.isThrottled && !isWrite) && !c.isClosed; {
 		c.host.network.waitForChange(changed, nil)
 	}
 	switch {

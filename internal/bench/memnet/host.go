@@ -161,7 +161,7 @@ func (h *Host) Pause() { h.setStopFlag(&h.isPaused, true) }
 // Resume ends Pause.
 func (h *Host) Resume() { h.setStopFlag(&h.isPaused, false) }
 
-// SetThrottled stops the host as Pause does, and independently of it. A crash does not end it.
+// SetThrottled stops the host as Pause does, but for its writes, and independently of Pause. A crash does not end it.
 func (h *Host) SetThrottled(isThrottled bool) { h.setStopFlag(&h.isThrottled, isThrottled) }
 
 func (h *Host) isStopped() bool { return h.isPaused || h.isThrottled }

@@ -27,3 +27,4 @@
 | [backlog-and-copies-review](backlog-and-copies-review.md) | Review of backlogs, slow disks, panics, two copies of a server, and the refusal of release 0.3 |
 | [fragments-and-leases-review](fragments-and-leases-review.md) | Review of fragmented turns, keep-alives that pass joins, the eviction of connections, and the checker's rules for bans |
 | [reproductions-after-the-fixes](reproductions-after-the-fixes.md) | Which independent reproductions pass, and the violations in their runs |
+| [slow-machines](slow-machines.md) | Slow cores, edges and disks, and short pauses, as faults of the simulation |

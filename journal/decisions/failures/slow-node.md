@@ -33,3 +33,14 @@ None of the rejected ones was built.
 - A slow node sheds its devices whatever the load of the others.
 
 **Tests.** `internal/server/availability_test.go`, and `internal/bench/simulation/nodes_slowness_test.go`.
+
+## Runs
+
+One run each on real processes, with 1,500 devices and 10 joins a second. The three voters shared two cores.
+
+| Fault | Result |
+| --- | --- |
+| A follower runs for 10 ms in every 710 | The slowest join took 1.9 s. It had taken 34 s |
+| The leader runs for 8 ms in every 200 | Another node led within 7 s, and had its devices 3 s later. The slowest join took 2.5 s, with no violation |
+
+In a run of `city-short` on separate machines, in which over 40,000 joins were shed, no node reported itself slow.
