@@ -45,3 +45,25 @@ func TestBacklogForwardsRenewalsOnlyToAPeerWithANewLink(t *testing.T) {
 		t.Errorf("a peer with a new link gets %d forwarded renewals, expected 1", count)
 	}
 }
+
+func TestCallEventsAreNotFetchedWhileTheirOriginOwesAnAnswer(t *testing.T) {
+	missing := newEvent("b", 1)
+	missing.Stream.Class = event.ClassCall
+	start := func() *transcript {
+		s := newTranscript(t, "a", "b", "c")
+		s.expectLines("to b: summary request, renewal", "to c: summary request, renewal")
+		s.receiveSummary("b", &pb.RoomSummary{}, missing)
+		s.receiveSummary("c", &pb.RoomSummary{IsAnswer: true}, missing)
+		s.advanceTime(answerTimeout - 2*tickInterval)
+		s.expectLines()
+		return s
+	}
+
+	silent := start()
+	silent.advanceTime(2 * tickInterval)
+	silent.expectLines("to b: history_request b=0, renewal")
+
+	truncated := start()
+	truncated.receiveSummary("b", &pb.RoomSummary{IsAnswer: true}, missing)
+	truncated.expectLines("to b: history_request b=0, renewal")
+}

@@ -15,6 +15,9 @@ import (
 const (
 	// fetchDelay lets events that are in flight from their origin arrive before they are fetched.
 	fetchDelay = time.Second
+	// answerTimeout is how long the call events that an origin's answer will bring are fetched from nobody. A server that is slow
+	// to answer would otherwise have to serve them twice, and one that is slow to read would get them twice.
+	answerTimeout = 5 * time.Second
 	// fetchTimeout is when an unanswered fetch moves on to the next peer.
 	fetchTimeout = 2 * time.Second
 	// refetchTimeout is when the same peer is asked again. Its page may only be slow, and a second
@@ -188,6 +191,10 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 			m.requestMissingParents(source)
 			continue
 		}
+		if !slices.ContainsFunc(offers, func(offer historyOffer) bool { return !m.isAwaitedInAnswer(r, offer) }) {
+			hasOffers = true
+			continue
+		}
 		request := &pb.HistoryRequest{AcceptsDeletions: true}
 		for _, offer := range offers {
 			cursor, _ := r.getCursor(offer)
@@ -205,6 +212,12 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 		return true
 	}
 	return hasOffers
+}
+
+// isAwaitedInAnswer reports whether the origin of the offered events is about to send them.
+func (m *Machine) isAwaitedInAnswer(r *Room, offer historyOffer) bool {
+	writer := r.FindOrigin(offer.stream.Origin)
+	return offer.stream.Class == event.ClassCall && !offer.isAudit && writer != nil && writer.hasStated && m.now < writer.answerTimeoutAt
 }
 
 // selectOffers returns the offers to request next. A non-member server may be a server that joined while this one was away, and

@@ -113,6 +113,8 @@ type exchange struct {
 	introducedUserID string
 	// needsSummary makes the next finalisation send a summary, and needsAnswer makes that summary ask for an answer.
 	needsSummary, needsAnswer bool
+	// answerTimeoutAt is zero unless this server awaits the answer to a summary.
+	answerTimeoutAt clock.Time
 	// hasAskedForWatermarks is set once the request for isAwaitingWatermarks has gone out, and hasRepeatedAsk once
 	// its answer has caused a second one.
 	hasAskedForWatermarks, hasRepeatedAsk bool

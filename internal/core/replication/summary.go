@@ -46,6 +46,9 @@ func (m *Machine) sendSummary(recipient *Origin, summary *pb.RoomSummary, cache 
 	if mayHaveRestarted && (summary.NeedsAnswer || summary.IsAnswer) {
 		summary.ShownPrefixes = recipient.Entries.ListShownPrefixes()
 	}
+	if summary.NeedsAnswer && recipient.answerTimeoutAt == 0 {
+		recipient.answerTimeoutAt = m.now.Add(answerTimeout)
+	}
 	m.SendToPeer(recipient.Peer, newSummaryMessage(recipient.Room.ID, summary))
 }
 
@@ -84,6 +87,9 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 	}
 	if summary.NeedsAnswer {
 		m.handleRequest(sender, summary.EnteringUserId, watermarks)
+	}
+	if summary.IsAnswer {
+		sender.answerTimeoutAt = 0
 	}
 	hasSameEvents := m.collectOffers(sender, watermarks, summary.IsAnswer)
 	sender.hasSummary, sender.summarizedAt, sender.interruptedOffers = true, dating.WrittenAt, nil
