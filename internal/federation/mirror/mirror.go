@@ -43,13 +43,13 @@ const (
 	MirrorCount = 3
 	// MaxPayloadSize leaves room in one link message for a record's framing.
 	MaxPayloadSize = federation.MaxMessageSize - 1<<20
-	// AcknowledgementTimeout is how long NotifyMirrored waits for a mirror that is connected.
+	// AcknowledgementTimeout is how long NotifyMirrored waits for a connected mirror that is silent or far behind.
 	AcknowledgementTimeout = 2 * time.Second
 	// DefaultQuota is the default of Options.Quota.
 	DefaultQuota = 64 << 30
 
 	// failoverTimeout replaces AcknowledgementTimeout when either end may fail over (P8). It covers an election and a new link,
-	// which may need a relay.
+	// which may need a relay. No receipt waits longer.
 	failoverTimeout = 6 * time.Second
 	// tickInterval is how often timeouts and the directory are checked.
 	tickInterval  = 250 * time.Millisecond

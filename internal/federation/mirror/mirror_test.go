@@ -162,6 +162,42 @@ func TestNothingIsSentBeforeMarkDurableOrInPlainText(t *testing.T) {
 	})
 }
 
+// P1: the link delivers one push in each round trip of 900 ms, as its window does just after the path has become longer.
+func TestReceiptWaitsForAMirrorThatKeepsAcknowledging(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		pushCount, payloadSize int
+		expected               bool
+		duration               time.Duration
+	}{
+		{"short backlog", 4, 10, true, 5*900*time.Millisecond - 4*tickInterval},
+		{"many round trips", 10, 10, false, failoverTimeout},
+		{"large backlog", 5, pushChunkSize * 3 / 4, false, AcknowledgementTimeout},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runFederation(t, 2, func(f *testFederation) {
+				f.commitMirrored("a", "first")
+				f.interceptMessages(func(from, _ string, _ federation.Lane, message *pb.MirrorMessage) bool {
+					if from == "a" && message.GetPush() != nil {
+						time.Sleep(900 * time.Millisecond)
+					}
+					return true
+				})
+				a := f.servers["a"]
+				for _, payload := range makePayloads("earlier", test.pushCount, test.payloadSize) {
+					batch := a.store.NewBatch()
+					index := a.Append(batch, []byte(payload))
+					requireNoError(t, a.store.Apply(batch))
+					a.MarkDurable(index)
+					a.NotifyMirrored(index, false, func(bool, []string) {})
+					time.Sleep(tickInterval)
+				}
+				f.requireCommit(test.expected, test.duration, test.duration+tickInterval)
+			})
+		})
+	}
+}
+
 func TestRefillDoesNotDelayAcknowledgements(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
 		expected := makePayloads("old", 3000, 1000)

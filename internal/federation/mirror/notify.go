@@ -25,7 +25,7 @@ type waiter struct {
 
 // NotifyMirrored calls notify with true once one mirror, or with needsQuorum a write quorum, has synced the record at
 // index and the whole log before it. It calls notify with false once no further mirror is awaited: none that lacks the
-// record is reachable, or AcknowledgementTimeout has passed. missingMirrors then has those that lack it, and is empty only on a
+// record is reachable, or each has been silent or far behind for AcknowledgementTimeout. missingMirrors then has those that lack it, and is empty only on a
 // server without peers. NotifyMirrored never blocks. notify runs on a goroutine of Run, with no lock held, and must not block for long; once Run has ended it is no longer called.
 func (m *Mirror) NotifyMirrored(index uint64, needsQuorum bool, notify func(isMirrored bool, missingMirrors []string)) {
 	added := waiter{index: index, needsQuorum: needsQuorum, requestedAt: m.options.Clock.Now(), notify: notify}
@@ -56,8 +56,18 @@ func (m *Mirror) updateWaiter(w *waiter, now clock.Time) (isFinished bool) {
 // hold m.mutex.
 func (m *Mirror) isAwaited(name string, requestedAt, now clock.Time) bool {
 	silentSince, mayFailOver := m.silentSince[name]
-	return m.isReachable(name) && now.Sub(requestedAt) < AcknowledgementTimeout ||
-		mayFailOver && now.Sub(min(requestedAt, silentSince)) < failoverTimeout
+	if mayFailOver && now.Sub(min(requestedAt, silentSince)) < failoverTimeout {
+		return true
+	}
+	if !m.isReachable(name) {
+		return false
+	}
+	// A mirror that lacks little and keeps answering is not silent. The link's window takes some round trips to follow a longer path.
+	awaitedSince := requestedAt
+	if state := &m.sessions[name].push; state.isCurrent && state.inFlightSize <= pushChunkSize {
+		awaitedSince = max(requestedAt, state.acknowledgedAt)
+	}
+	return now.Sub(awaitedSince) < AcknowledgementTimeout && now.Sub(requestedAt) < failoverTimeout
 }
 
 func (m *Mirror) notifyWaiters() error {

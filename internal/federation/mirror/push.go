@@ -50,6 +50,8 @@ type pushState struct {
 	inFlightSize      int
 	inFlightLane      federation.Lane
 	acknowledgedCount uint64
+	// acknowledgedAt is when acknowledgedCount last grew.
+	acknowledgedAt clock.Time
 	// followsRelease is set while the last message on inFlightLane is a release.
 	followsRelease bool
 	// isCurrent is set once the peer has acknowledged a complete copy.
@@ -235,7 +237,7 @@ func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAck
 		return fmt.Errorf("push_count is %d, expected %d to %d", acknowledgement.GetPushCount(), state.acknowledgedCount, state.acknowledgedCount+uint64(len(state.inFlight)))
 	}
 	for _, pushed := range state.inFlight[:newCount] {
-		state.inFlightSize -= pushed.size
+		state.inFlightSize, state.acknowledgedAt = state.inFlightSize-pushed.size, m.options.Clock.Now()
 		state.isCurrent = state.isCurrent || pushed.isComplete
 		for _, next := range pushed.ranges {
 			m.acknowledged[s.name][next.incarnation] = next.endIndex
