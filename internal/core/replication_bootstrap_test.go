@@ -141,6 +141,47 @@ func TestBootstrapLeavesALongHistoryToTheHistoryLane(t *testing.T) {
 	}
 }
 
+// Each attempt asks again, while the page that the first has requested is still on its way.
+func TestRepeatedAnswersToABootstrapCarryNoHistory(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		a.addInvites(roomID, 700, false)
+		link, answeredSize := f.getLink("a", "b"), 0
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool {
+				answeredSize += proto.Size(message.GetEvents())
+				return message.GetHistoryPage() != nil
+			}
+		})
+		for range 3 {
+			if f.servers["b"].joinRoom("u", roomID) == nil {
+				t.Fatal("the join has succeeded without the room's history")
+			}
+		}
+		link.configure(func() {
+			if answeredSize > 40<<10 {
+				t.Errorf("the answers had %d bytes of events, expected only those of the first", answeredSize)
+			}
+		})
+	})
+}
+
+// The answer and each of the two pages take 2.5 s.
+func TestBootstrapOutlastsItsTimeoutWhilePagesArrive(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		a.addLargeControlEvents(roomID)
+		link := f.getLink("a", "b")
+		link.configure(func() { link.extraDelay = 2500 * time.Millisecond })
+		startedAt := time.Now()
+		if err := f.servers["b"].joinRoom("u", roomID); err != nil || time.Since(startedAt) < replication.BootstrapTimeout {
+			t.Errorf("the join returned %v after %v, expected a success after BootstrapTimeout", err, time.Since(startedAt))
+		}
+	})
+}
+
 func TestLostRoomIsRestoredFromATruncatedAnswer(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, a, b := f.shareRoom("b", "a"), f.servers["a"], f.servers["b"]

@@ -18,7 +18,7 @@ const (
 	// announceInterval is the least time between two announcements of a room, until a server has confirmed this server's
 	// join.
 	announceInterval = 2 * time.Second
-	// BootstrapTimeout fails the requests that wait for a bootstrap.
+	// BootstrapTimeout fails the requests that wait for a bootstrap. It counts from a request, or from a later page of the history.
 	BootstrapTimeout = 6 * time.Second
 	// bootstrapRetryDelay is the hint after BootstrapTimeout.
 	bootstrapRetryDelay = 500 * time.Millisecond
@@ -71,6 +71,8 @@ type bootstrap struct {
 	// hasAnswer is set while the events of an answer are being fetched or resolved.
 	hasAnswer  bool
 	announceAt clock.Time
+	// fetchedAt is when a history page last brought new events.
+	fetchedAt clock.Time
 	// isAnnouncing is set once every server of the directory is in servers.
 	isAnnouncing bool
 }
@@ -426,7 +428,7 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 		m.endBootstrap(r)
 		return false
 	}
-	if state.phase == bootstrapFetching && m.now >= state.waiters[0].timeoutAt && progress != GraphBusy {
+	if state.phase == bootstrapFetching && m.now >= max(state.waiters[0].timeoutAt, state.fetchedAt.Add(BootstrapTimeout)) && progress != GraphBusy {
 		hasWaiters := m.failWaiters(r, m.newBootstrapTimeoutError(r), func(waiter bootstrapWaiter) bool { return m.now >= waiter.timeoutAt })
 		if !hasWaiters {
 			return false

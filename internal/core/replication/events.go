@@ -136,6 +136,9 @@ func (m *Machine) HandleEvents(sender *Origin, events []*event.Event, isFetched 
 			m.raiseStatedWatermark(sender, received)
 		}
 	}
+	if hasNewEvent && isFetched && r.bootstrap != nil {
+		r.bootstrap.fetchedAt = m.now
+	}
 	// Without a new event, another fetch would only bring the same answer again.
 	if hasNewEvent && (r.history.HasMissingParents() || r.history.IsResolving()) {
 		m.ScheduleParentFetch(sender)

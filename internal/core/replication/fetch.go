@@ -25,6 +25,8 @@ const (
 	refetchTimeout = time.Minute
 	// MaxPageSize bounds a history page, and with it the time of the iteration that serves one.
 	MaxPageSize = 512 << 10
+	// maxBootstrapPageSize leaves room for a last event within what event.PackEvents takes.
+	maxBootstrapPageSize = 3584 << 10
 	// minPackedEventCount is the length from which a page is worth packing.
 	minPackedEventCount = 64
 	// maxOfferCount bounds exchange.offers. The peer's next summary names the streams that did not fit again.
@@ -320,7 +322,7 @@ func (o *Origin) selectPage(cursors []stream.Watermark) (_ []stream.Watermark, s
 		return cursors, MaxPageSize
 	}
 	cursors = slices.DeleteFunc(cursors, func(cursor stream.Watermark) bool { return cursor.Stream.Class != event.ClassControl })
-	return cursors, MaxAnswerSize
+	return cursors, maxBootstrapPageSize
 }
 
 // IsAwaitingPeer reports whether a participant has yet to renew the room, or to return an event of this server.

@@ -190,10 +190,14 @@ func (m *Machine) readControlEvents(recipient *Origin, watermarks map[string][]s
 	for _, cursor := range cursors {
 		missingCount += r.GetWatermark(cursor.Stream).Complete - cursor.Complete
 	}
-	if uint64(len(events)) < missingCount {
-		return append(m.readFirstEvents(recipient, cursors), events...), true
+	switch {
+	case uint64(len(events)) >= missingCount:
+		return events, false
+	case len(watermarks) > 0 && !recipient.wasAdmitted():
+		// It has begun to fetch the rest in packed pages, which these events would repeat and delay.
+		events = nil
 	}
-	return events, false
+	return append(m.readFirstEvents(recipient, cursors), events...), true
 }
 
 // readFirstEvents returns the create event and one of the recipient's own, if cursors lack them. A truncated answer

@@ -23,3 +23,4 @@
 - [Restarts enlarged every summary until summaries filled a link](summaries-grow-with-restarts.md)
 - [A queued round of announcements was lost with its bootstrap's timeout](round-of-announcements-is-lost.md)
 - [A dead relay held up a report of lapsed leases](dead-relay-holds-a-lapse-report.md)
+- [A server's first join was late after many past members](first-join-after-many-members.md)
