@@ -85,6 +85,9 @@ type dialSchedule struct {
 	// pending are the dials that have not finished TLS. They have sent no hello, so cancelling them
 	// cannot close a connection that the peer has adopted.
 	pending map[*dial]struct{}
+	// heldUntil delays the next round while a dial runs whose TLS handshake was slow. A round takes 4 KB in each direction, so on a path
+	// of under 32 kbit/s the rounds would keep each other from finishing.
+	heldUntil clock.Time
 }
 
 type dial struct {
@@ -92,6 +95,10 @@ type dial struct {
 	// timer cancels the dial after overlappingDialTimeout. It is nil for one pending direct dial,
 	// which lets a very slow path succeed, and for relayed dials, which follow an offer.
 	timer *time.Timer
+}
+
+func (s *dialSchedule) isDue(now clock.Time) bool {
+	return now.Sub(s.lastStartedAt) >= dialInterval && now >= s.heldUntil
 }
 
 func (s *dialSchedule) hasLongDial() bool {
@@ -212,13 +219,13 @@ func (n *Network) startDials(p *peer, now clock.Time) {
 		relayName = s.getState(now).newest.relayName
 	}
 	hasRetiredKey := s != nil && p.retiredKeySince != 0
-	if now.Sub(p.direct.lastStartedAt) >= dialInterval && (hasRetiredKey || p.isNeeded(now) && (s == nil || relayName != "")) {
+	if p.direct.isDue(now) && (hasRetiredKey || p.isNeeded(now) && (s == nil || relayName != "")) {
 		if p.unansweredSince == 0 || now.Sub(p.direct.lastStartedAt) > dialInterval+stallThreshold {
 			p.unansweredSince = now
 		}
 		n.startDialRound(p, &p.direct, "", now)
 	}
-	if now.Sub(p.relayed.lastStartedAt) < dialInterval {
+	if !p.relayed.isDue(now) {
 		return
 	}
 	if s == nil && p.requireCount > 0 {
@@ -275,7 +282,7 @@ func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, a
 	}
 	n.goroutines.Go(func() {
 		defer cancelDeadline()
-		err := explainFailure(ctx, n.dialLink(ctx, p.name, relayName, addressIndex, endPending))
+		err := explainFailure(ctx, n.dialLink(ctx, schedule, p.name, relayName, addressIndex, endPending))
 		endPending()
 		if err != nil && !errors.Is(err, errDuplicate) && !errors.Is(err, errDialSuperseded) {
 			n.recordDialFailure(p, relayName, err)
@@ -285,7 +292,7 @@ func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, a
 
 // dialLink offers the server name a connection for the link, through relayName unless that is empty.
 // It calls endPending before the hello, and runs without n.mutex.
-func (n *Network) dialLink(ctx context.Context, name, relayName string, addressIndex int, endPending func()) error {
+func (n *Network) dialLink(ctx context.Context, schedule *dialSchedule, name, relayName string, addressIndex int, endPending func()) error {
 	firstHop := name
 	if relayName != "" {
 		firstHop = relayName
@@ -308,6 +315,15 @@ func (n *Network) dialLink(ctx context.Context, name, relayName string, addressI
 	endPending()
 	n.mutex.Lock()
 	n.ensurePeer(name).recordResponse(relayName)
+	if now := n.options.Clock.Now(); now.Sub(c.openedAt) > dialInterval {
+		schedule.heldUntil = now.Add(2 * deadSilence)
+		schedule.cancelDials()
+		defer func() {
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			schedule.heldUntil = 0
+		}()
+	}
 	n.mutex.Unlock()
 	if err := ctx.Err(); err != nil {
 		return err

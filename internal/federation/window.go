@@ -30,8 +30,10 @@ const (
 	// laneReserve is what each lane may have in flight whatever the others do. A small message
 	// therefore never waits for the window, and no lane starves.
 	laneReserve = 4 << 10
+	// minBacklogRate, in bytes a second, gives the smaller reserve of LaneMirrorBacklog, for which nothing waits.
+	minBacklogRate = 2000
 	// probeSpacing is the number of bytes after which a write asks for an acknowledgement. It is
-	// below laneReserve, so a lane that is blocked always awaits one.
+	// below laneReserve, and each write on LaneMirrorBacklog asks for one, so a lane that is blocked always awaits one.
 	probeSpacing = 2 << 10
 	// probeInterval keeps the measured round trip of a quiet link current.
 	probeInterval = 4 * time.Second
@@ -67,10 +69,8 @@ func (s *laneSizes) computeTotal() (total int64) {
 type probe struct {
 	sentAt clock.Time
 	sent   laneSizes
-	// ackedTotal is the number of bytes that were acknowledged at sentAt.
-	ackedTotal int64
-	// ackedKeySize is the part of ackedTotal on LaneKeys.
-	ackedKeySize int64
+	// acked is the bytes that were acknowledged at sentAt.
+	acked laneSizes
 	// sendDuration is how long it took to send the bytes that were in flight at sentAt.
 	sendDuration time.Duration
 	// isBaseline means that this link had too little in flight to have delayed the probe.
@@ -91,9 +91,11 @@ type sendWindow struct {
 	floorSize int64
 	// eventFloorSize is the least size for LaneEvents.
 	eventFloorSize int64
-	// measuredSize is the size that the last sample alone supports, or zero. It bounds LaneMirrorBacklog, for which
-	// nothing waits, so that a refill never fills floorSize on a path that is too slow for it.
+	// measuredSize is the size that the last sample alone supports, or zero.
 	measuredSize int64
+	// backlogSize is the part of measuredSize that LaneMirrorBacklog has earned by its own deliveries. So a refill starts from
+	// its reserve, and never fills floorSize on a path that is too slow for it.
+	backlogSize int64
 	// secondWindowUntil is when low demand ends secondWindowSize.
 	secondWindowUntil clock.Time
 	// keyWindowUntil is when keyWindowSize ends. It is zero while that does not apply.
@@ -127,7 +129,7 @@ func (w *sendWindow) getShare(size int64) int64 { return max(size/max(w.shareCou
 // forgetCapacity returns to the size that is safe on an unknown path.
 func (w *sendWindow) forgetCapacity() {
 	w.size, w.floorSize, w.secondWindowUntil, w.isDraining = w.getShare(initialWindowSize), w.getShare(initialWindowSize), 0, false
-	w.measuredSize, w.keyWindowUntil, w.eventFloorSize = 0, 0, eventWindowSize
+	w.measuredSize, w.backlogSize, w.keyWindowUntil, w.eventFloorSize = 0, 0, 0, eventWindowSize
 }
 
 // beginBatch returns how many bytes the next write should carry. A quarter of the window keeps
@@ -150,13 +152,15 @@ func (w *sendWindow) getAllowance(lane Lane) int64 {
 		return math.MaxInt64
 	case lane == LaneEvents:
 		return max(w.size, w.eventFloorSize) - (w.sent[lane] - w.acked[lane]) // No other lane delays it.
+	case w.isDraining && lane == LaneMirrorBacklog:
+		return w.getBacklogReserve() - w.getBacklogFlightSize()
 	case w.isDraining:
 		return laneReserve - w.getWindowedFlightSize()
+	case lane == LaneMirrorBacklog:
+		spareSize := min(w.size, w.measuredSize) - w.getFlightSize()
+		return max(min(spareSize, w.backlogSize-w.getBacklogFlightSize()), w.getBacklogReserve()-w.getBacklogFlightSize())
 	}
 	size := w.size
-	if lane == LaneMirrorBacklog {
-		size = min(size, w.measuredSize)
-	}
 	if lane == LaneSealed {
 		size /= 2 // A key always finds room.
 	}
@@ -169,6 +173,9 @@ func (w *sendWindow) getAllowance(lane Lane) int64 {
 func (w *sendWindow) recordSent(lane Lane, size int64) {
 	w.sent[lane] += size
 	w.unprobedSize += size
+	if lane == LaneMirrorBacklog && size > 0 {
+		w.unprobedSize = max(w.unprobedSize, probeSpacing)
+	}
 }
 
 // endBatch returns the number of the probe that must end the write, or 0 if none is due.
@@ -179,8 +186,10 @@ func (w *sendWindow) endBatch(now clock.Time) int64 {
 	flightSize := w.getFlightSize()
 	// A backlog keeps laneReserve and a frame header in flight during a drain, so the limit is not divided by shareCount.
 	isDrained := w.isDraining && w.getWindowedFlightSize() <= minWindowSize
+	// A refill lasts, so one that counted as an empty path would keep laneReserve queued on a thin one.
+	isEmpty := flightSize <= laneReserve && w.getBacklogFlightSize() == 0
 	w.probes = append(w.probes, probe{
-		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), ackedKeySize: w.acked[LaneKeys], isBaseline: flightSize <= laneReserve || isDrained,
+		sentAt: now, sent: w.sent, acked: w.acked, isBaseline: isEmpty || isDrained,
 		exceedsInitialWindow: (w.size > w.getShare(initialWindowSize) || w.keyWindowUntil != 0) && w.getWindowedFlightSize() > w.getShare(initialWindowSize)+laneReserve,
 	})
 	w.probes[len(w.probes)-1].sendDuration = now.Sub(w.probes[0].sentAt)
@@ -204,10 +213,11 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 
 	// A queue on the return path releases acknowledgements together, faster than their bytes were sent.
 	share, queueDelay := float64(roundTrip)/float64(max(roundTrip, acked.sendDuration)), min(transit-w.baseTransit, roundTrip)
-	w.resize(int64(share*float64(w.acked.computeTotal()-acked.ackedTotal)), queueDelay, now)
+	w.resize(int64(share*float64(w.acked.computeTotal()-acked.acked.computeTotal())), queueDelay, now)
+	w.backlogSize = int64(w.computeGain(queueDelay) * share * float64(w.acked[LaneMirrorBacklog]-acked.acked[LaneMirrorBacklog]))
 	if queueDelay >= w.getTargetDelay()/2 {
 		w.keyWindowUntil, w.eventFloorSize = 0, 0
-	} else if share*float64(w.acked[LaneKeys]-acked.ackedKeySize) >= float64(w.getShare(initialWindowSize))*3/4 && w.measuredSize >= w.getShare(keyWindowSize)*3/4 {
+	} else if share*float64(w.acked[LaneKeys]-acked.acked[LaneKeys]) >= float64(w.getShare(initialWindowSize))*3/4 && w.measuredSize >= w.getShare(keyWindowSize)*3/4 {
 		w.keyWindowUntil = now.Add(keyWindowLifetime)
 	}
 	return nil
@@ -216,8 +226,7 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 // resize applies one sample: deliveredSize bytes arrived during w.roundTrip, of which the probe spent
 // queueDelay in queues on its way out.
 func (w *sendWindow) resize(deliveredSize int64, queueDelay time.Duration, now clock.Time) {
-	targetDelay := w.getTargetDelay()
-	gain := min(float64(w.roundTrip-queueDelay+targetDelay)/float64(w.roundTrip), maxWindowGain)
+	targetDelay, gain := w.getTargetDelay(), w.computeGain(queueDelay)
 	w.measuredSize = int64(gain * float64(deliveredSize))
 	size := max(w.measuredSize, w.getShare(minWindowSize))
 	switch {
@@ -240,6 +249,10 @@ func (w *sendWindow) resize(deliveredSize int64, queueDelay time.Duration, now c
 	}
 }
 
+func (w *sendWindow) computeGain(queueDelay time.Duration) float64 {
+	return min(float64(w.roundTrip-queueDelay+w.getTargetDelay())/float64(w.roundTrip), maxWindowGain)
+}
+
 // checkProgress returns errCongested if the link should be replaced. Time before since is ignored.
 func (w *sendWindow) checkProgress(since, now clock.Time) error {
 	if len(w.probes) == 0 {
@@ -253,6 +266,14 @@ func (w *sendWindow) checkProgress(since, now clock.Time) error {
 }
 
 func (w *sendWindow) getFlightSize() int64 { return w.sent.computeTotal() - w.acked.computeTotal() }
+
+func (w *sendWindow) getBacklogReserve() int64 {
+	return int64(minBacklogRate * w.getTargetDelay().Seconds())
+}
+
+func (w *sendWindow) getBacklogFlightSize() int64 {
+	return w.sent[LaneMirrorBacklog] - w.acked[LaneMirrorBacklog]
+}
 
 func (w *sendWindow) getWindowedFlightSize() int64 {
 	return w.getFlightSize() - (w.sent[LaneEvents] - w.acked[LaneEvents]) - (w.sent[LaneRestrictions] - w.acked[LaneRestrictions])

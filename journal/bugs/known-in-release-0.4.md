@@ -96,19 +96,19 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K88 | Quiet calls exceed the CPU | [Open, with a test](../../test/known-issues/quiet-calls-exceed-the-cpu) | |
 | K89 | Slow resumes mute senders | [Open, with a test](../../test/known-issues/slow-resumes-mute-senders) | |
 | K90 | A key arrives after its switch | [Open, with a test](../../test/known-issues/key-arrives-after-its-switch) | |
-| K91 | A thin link or a sender's outage loses keys | [Open, no test](../decisions/keys/key-rotation.md) | |
+| K91 | A thin link or a sender's outage loses keys | Open, with tests for [the link](../../test/known-issues/keys-exceed-a-thin-link) and [the outage](../../test/known-issues/rotation-falls-into-an-outage) | |
 | K92 | Joins are late in the failover of 100,000 devices | [Open, no test](../../docs/performance.md#several-nodes) | |
 | K93 | A distant peer's events are late in a slow failover | [Open, with a test](../../test/known-issues/distant-peer-in-a-slow-failover) | |
 | K94 | Repeated pauses of leaders | [Open, with a test](../../test/known-issues/repeated-leader-pauses) | |
 | K95 | Rosters are late after a start from old disks | [Open, no test](../decisions/checking/independent-check.md) | |
 | K96 | Rosters and events are late when starts coincide | [Open, no test](../decisions/checking/seed-campaign.md) | The [link through a lost follower](nodes/link-through-a-lost-follower.md) is fixed |
 | K97 | A slow load delays a roster | [Open, with a test](../../test/known-issues/slow-load-delays-a-roster) | |
-| K98 | A restore on a thin link | [Open, with a test](../../test/known-issues/restore-on-a-thin-link) | |
+| K98 | A restore on a thin link | [Open, with a test](../../test/known-issues/restore-on-a-thin-link) | [Fixed](recovery/dials-congest-a-thin-link.md) down to 32 kbit/s |
 | K99 | A browser's backoff after an overload | [Open, with a test](../../test/known-issues/joiner-backoff-after-an-overload) | |
 | K100 | Joiners of one call redial late | [Open, with a test](../../test/known-issues/joiners-of-one-call-redial-late) | |
 | K101 | A late retry hint after a burst | [Open, with a test](../../test/known-issues/late-retry-hint-after-a-burst) | |
-| K102 | A rising round trip gives `is_mirrored` false | [Open, no test](../decisions/checking/seed-campaign.md) | Seed 812024 |
-| K103 | A first join among 15,000 past members takes 10 s | [Open, no test](../decisions/checking/independent-check.md) | |
+| K102 | A rising round trip gives `is_mirrored` false | [Fixed](recovery/receipt-gives-up-on-an-answering-mirror.md) | `TestReceiptWaitsForAMirrorThatKeepsAcknowledging` |
+| K103 | A first join among 15,000 past members takes 10 s | [Open, with a test](../../test/known-issues/first-join-fetches-past-members) | [Shortened](federation/first-join-after-many-members.md) |
 | K104 | A load balancer keeps requests on a hung node | [Open, no test](../decisions/interfaces/pages-in-outages.md) | |
 | K105 | A paused node delays an admission | [Open, with a test](../../test/known-issues/paused-node-delays-an-admission) | |
 | K106 | Reconnections that no fault explains | [Open, no test](overload/unplanned-reconnections.md) | |

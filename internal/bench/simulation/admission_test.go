@@ -42,17 +42,17 @@ func (f *fixture) addPastAttendees(attendeeCount int) {
 }
 
 // timeFirstJoin returns how long the first user of serverC takes over a thin link until it and a call of two decrypt each other.
-func (f *fixture) timeFirstJoin() time.Duration {
+func (f *fixture) timeFirstJoin(bytesPerSecond int) time.Duration {
 	first, second := f.join(serverA, "first"), f.join(serverB, "second")
 	time.Sleep(15 * time.Second)
-	f.degradeLinks(serverC, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: thinLinkBytesPerSecond})
+	f.degradeLinks(serverC, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: bytesPerSecond})
 	startedAt := time.Now()
 	members := []*device{first, second, f.startDevice(deviceOptions{server: serverC, id: "newcomer"})}
 	for verifyMedia(members, members) != nil && time.Since(startedAt) < time.Minute {
 		time.Sleep(10 * time.Millisecond)
 	}
 	duration := time.Since(startedAt)
-	f.Logf("the first join took %v with %d past attendees", duration, *pastAttendeeCount)
+	f.Logf("the first join took %v", duration)
 	// The past attendees' events follow in the background.
 	f.requireThroughout(20*time.Second, func() error { return verifyMedia(members, members) })
 	return duration
@@ -66,7 +66,7 @@ func TestFirstJoinOfAServerAfterManyPastAttendees(t *testing.T) {
 			simulate(t, Options{ServerCount: 3, RoundTrip: defaultRoundTrip, MinimumRoomVersion: roomVersion}, func(f *fixture) {
 				f.createRoom()
 				f.addPastAttendees(*pastAttendeeCount)
-				if duration := f.timeFirstJoin(); duration > limit {
+				if duration := f.timeFirstJoin(thinLinkBytesPerSecond); duration > limit {
 					f.Errorf("the first join took %v, expected at most %v", duration, limit)
 				}
 			})
@@ -156,7 +156,7 @@ func TestFirstJoinOfAServerAfterManyPastGuests(t *testing.T) {
 		if count := f.countControlEvents(); count != eventCount {
 			f.Errorf("the room has %d control events, expected %d as before the guests", count, eventCount)
 		}
-		duration := f.timeFirstJoin()
+		duration := f.timeFirstJoin(thinLinkBytesPerSecond)
 		if f.Logf("the first join took %v with %d past guests and as many other attendees", duration, *pastGuestCount); duration > time.Second {
 			f.Error("expected at most 1s")
 		}

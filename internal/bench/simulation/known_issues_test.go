@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -29,7 +30,35 @@ func TestRestartUnderAShortPacketBudgetMutesNobody(t *testing.T) {
 
 // P3, P5: TestRestoreAndKeysOvertakeARefillAt32Kilobits, at half that rate.
 func TestRestoreAndKeysOvertakeARefillAt16Kilobits(t *testing.T) {
-	requireRestoreBesideARefill(t, 16_000)
+	requireRestoreBesideARefill(t, 16_000, defaultRoundTrip)
+}
+
+// P5: 0.25 Mbit/s is what a call of three needs. The signatures of the past members' joins alone take 10.2 s.
+func TestFirstJoinAfterManyPastMembersOnAThinLink(t *testing.T) {
+	simulate(t, Options{ServerCount: 3, RoundTrip: defaultRoundTrip, MinimumRoomVersion: event.RoomVersion3}, func(f *fixture) {
+		f.createRoom()
+		f.addPastAttendees(5000)
+		if duration := f.timeFirstJoin(250_000 / 8); duration > 10*time.Second {
+			f.Errorf("the first join took %v, expected at most 10s", duration)
+		}
+	})
+}
+
+// P5 asks for 0.68 Mbit/s for these 900 pairs in each direction.
+func TestRotationOnALinkOf32KilobitsLosesNoFrame(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		var senders []*device
+		for index := range 60 {
+			senders = append(senders, f.startDevice(deviceOptions{server: index % 2, id: fmt.Sprint("sender", index)}))
+		}
+		leaver, verifyFrames := f.join(serverA, "leaver"), func() error { return verifyMedia(senders, senders[:2]) }
+		f.waitUntil(10*time.Second, verifyFrames)
+		time.Sleep(10 * time.Second)
+		f.degradeLinks(serverB, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 32_000 / 8})
+		f.requireThroughout(10*time.Second, verifyFrames)
+		leaver.hangUp()
+		f.requireThroughout(20*time.Second, verifyFrames)
+	})
 }
 
 // P5: the second rotation starts less than 7 s before its deadline.

@@ -188,17 +188,32 @@ func TestLateEvidenceOfARollbackStopsEveryNode(t *testing.T) {
 
 // P3, P5: the restore of server B and its refill share one direction of the link.
 func TestRestoreAndKeysOvertakeARefillAt32Kilobits(t *testing.T) {
-	requireRestoreBesideARefill(t, 32_000)
+	requireRestoreBesideARefill(t, 32_000, defaultRoundTrip)
 }
 
-func requireRestoreBesideARefill(t *testing.T, bitsPerSecond int) {
+func TestRestoreAndKeysOvertakeARefillAt32KilobitsOnALongPath(t *testing.T) {
+	requireRestoreBesideARefill(t, 32_000, 400*time.Millisecond)
+}
+
+// Each handshake takes the link for 2 s, which is longer than the time between two dials.
+func TestRestoreEndsAt16Kilobits(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b))
+		f.degradeLinks(serverB, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 16_000 / 8})
+		f.restartServer(serverB, (*Server).WipeData)
+		f.waitUntil(time.Minute, f.verifyCall(a, b, f.startDevice(deviceOptions{server: serverB, id: "joiner"})))
+	})
+}
+
+func requireRestoreBesideARefill(t *testing.T, bitsPerSecond int, roundTrip time.Duration) {
 	simulateRoom(t, 2, func(f *fixture) {
 		for index := range 500 {
 			f.suspendUser(fmt.Sprint(strings.Repeat("user", 40), index))
 		}
 		a, b := f.join(serverA, "a"), f.join(serverB, "b")
 		f.waitUntil(10*time.Second, f.verifyCall(a, b))
-		f.degradeLinks(serverB, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: bitsPerSecond / 8})
+		f.degradeLinks(serverB, memnet.Conditions{Latency: roundTrip / 2, BytesPerSecond: bitsPerSecond / 8})
 		f.restartServer(serverB, (*Server).WipeData)
 		joiner := f.startDevice(deviceOptions{server: serverB, id: "joiner"})
 		time.Sleep(10 * time.Second)

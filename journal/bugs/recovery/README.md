@@ -42,3 +42,5 @@
 - [A restart of the only mirror ended the wait for its quota](mirror-restart-ends-the-quota-wait.md)
 - [Two full mirrors waited for each other](full-mirrors-wait-for-each-other.md)
 - [After a start, devices gained a leaver or lost a live member that had not resumed](unproven-members.md)
+- [A receipt gave up on a mirror that was answering](receipt-gives-up-on-an-answering-mirror.md)
+- [Dials and a refill congested a thin link](dials-congest-a-thin-link.md)

@@ -23,6 +23,6 @@ large for the link still misses the 10 s.
 | 64 kbit/s, 900 ms | 14.3 s | 8.7 s | 51 s | 52 s |
 | 10 Mbit/s, 900 ms | 6.0 s | 6.0 s | 7.8 s | 9.7 s |
 
-[Slower links](../../../test/known-issues/restore-on-a-thin-link) are still late. At 16 kbit/s the rosters did not agree within 100 s, before or after.
+[Slower links](../../../test/known-issues/restore-on-a-thin-link) are still late. At 16 kbit/s the rosters did not agree within 100 s, before or after, for [another reason](dials-congest-a-thin-link.md).
 
 **Tests.** `TestRestoreAndKeysOvertakeARefillOnAThinLink` and `TestRestoreAndKeysOvertakeARefillAt32Kilobits`. The seed proves nothing any more: only one of its mirrors is reachable, so the server now [waits](stale-mirror-restore.md).

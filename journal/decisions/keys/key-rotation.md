@@ -124,6 +124,12 @@ A device whose home server is down cannot distribute a key. If a large call's de
 outage, that sender is muted until it resumes. Rotating to a key that nobody has would turn those withheld
 frames into undecryptable ones and hide the muting from the user, so the ring does not.
 
+That holds once its server has been silent for 6 s. A rotation that is due earlier is drawn, and becomes current at the deadline although it was never delivered.
+The [test](../../../test/known-issues/rotation-falls-into-an-outage) shows that case.
+
+A [slow receiver](../../../test/known-issues/key-arrives-after-its-switch) could have 6.75 s instead of 4.75. I tried a lead and a period of 7 s in the modelled call of 2,000: churn took 36,804 deliveries
+instead of 29,830, and a device 34 KB/s against the budget of 27. The storm took 823 instead of 758. It was not kept, since no lead helps a receiver that needs over 7 s.
+
 ## The date of a leave
 
 `leave-storm` took 439,000 to 502,000 deliveries, and 388,000 to 428,000 with release 0.3. I looked for a change of the policy, and the storm's rules had none. A trace of each rotation showed a cliff instead.

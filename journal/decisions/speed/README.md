@@ -26,3 +26,4 @@
 | [server-cost](server-cost.md) | Shared ticks, fewer wake-ups, and what remains of `peak`'s CPU time and memory |
 | [runs-against-earlier-releases](runs-against-earlier-releases.md) | The storms, `one-server` and `late-media` beside earlier releases, and the join rate |
 | [large-server-recovery](large-server-recovery.md) | Where the time goes when a large server returns, on separate machines |
+| [replay](replay.md) | A replay without reads on the event loop |
