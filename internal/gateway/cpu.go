@@ -67,9 +67,13 @@ func (g *Gateway) WaitForFrames() {
 
 // reserveThreadsUntilReady leaves key exchanges a quarter of the threads, so that loading and catching up, which take
 // many passes of the scheduler, do not wait for them. Afterwards an early resume is worth more than a short pass.
-// A node that follows another does neither, and takes its resumes meanwhile.
+// A node that follows another does neither, and takes its resumes meanwhile. So a leader, which has only a share of them, keeps an eighth.
 func (g *Gateway) reserveThreadsUntilReady(ctx context.Context) {
-	for range cap(g.cpu.keyExchanges) * 3 / 4 {
+	reservedCount := cap(g.cpu.keyExchanges) * 3 / 4
+	if g.options.Nodes != nil {
+		reservedCount = cap(g.cpu.keyExchanges) * 7 / 8
+	}
+	for range reservedCount {
 		g.cpu.keyExchanges.acquire()
 		defer g.cpu.keyExchanges.release()
 	}

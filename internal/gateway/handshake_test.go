@@ -95,14 +95,16 @@ func TestMostThreadsAreReservedUntilTheServerIsReady(t *testing.T) {
 	})
 }
 
-func TestFollowerReservesNoThread(t *testing.T) {
-	g := &Gateway{cpu: cpuQueues{keyExchanges: make(semaphore, 8)}, options: Options{
-		Clock: clock.NewRuntime(), CheckReady: func() error { return errStopping }, IsFollowing: func() bool { return true },
-	}}
-	synctest.Test(t, func(t *testing.T) {
-		go g.reserveThreadsUntilReady(t.Context())
-		if synctest.Wait(); len(g.cpu.keyExchanges) != 0 {
-			t.Errorf("%d threads are reserved, expected 0", len(g.cpu.keyExchanges))
-		}
-	})
+func TestOnlyALeaderReservesThreads(t *testing.T) {
+	for isFollowing, expected := range map[bool]int{false: 7, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &Gateway{cpu: cpuQueues{keyExchanges: make(semaphore, 8)}, options: Options{
+				Nodes: newFakeNodes(), Clock: clock.NewRuntime(), CheckReady: func() error { return errStopping }, IsFollowing: func() bool { return isFollowing },
+			}}
+			go g.reserveThreadsUntilReady(t.Context())
+			if synctest.Wait(); len(g.cpu.keyExchanges) != expected {
+				t.Errorf("isFollowing %t: %d threads are reserved, expected %d", isFollowing, len(g.cpu.keyExchanges), expected)
+			}
+		})
+	}
 }

@@ -58,6 +58,10 @@ These are from that run on separate machines, before the changes, in seconds fro
 
 A TLS handshake cost 0.5 to 0.7 ms there, which is its floor. `net/http` added a tenth.
 
+A second run had the new budget, and **was worse**: it had violations from 10 s after the start, where the first had 10. Its rates reached 70,000 to 120,000 packets a second within 1.5 s, and 83% of the devices had resumed at the core
+by readiness. But the handshakes that it no longer held back competed with the leader's load, which ended at 2.8 s, and the server was ready at 5.2 s. The followers were then mostly idle until the first batch arrived, at about 7 s.
+80% of the devices had their rosters at 9 s, and the last at 13 s. A leader of several nodes now leaves handshakes an eighth of its threads instead of a quarter, and the devices that wait there reach the followers by their sweep.
+
 ## The first batch
 
 Every resume waits for the batch with all rosters. The leader encoded it once for each follower, under the lock that its heartbeats need, and each follower decoded and applied it on one thread.
@@ -70,9 +74,9 @@ Its rooms are now encoded once, and all three stages use every thread. The messa
 | Decode | 75, 78, 85 | 35, 38, 36 |
 | Apply | 138, 104, 108 | 65, 64, 61 |
 
-| Not built | Reason |
+| Not kept | Reason |
 | --- | --- |
-| Links during the load, as in a failover | It saves four round trips. The peers would meanwhile wait for a mirror that has a link and does not answer |
+| Links during the load, as in a failover | Built, and reverted. With 20,000 devices in one process, the mirrors had answered 0.03 to 0.1 s after the load instead of 0.25 to 0.5 s. But the edges' resumes reach the core in that idle time, so 12,000 to 16,000 were absent at readiness instead of 500 to 6,000, and the last had resumed after 4.3 to 4.8 s instead of 3.9 to 4.3 |
 | Serving each room once its own peers have answered | The verdict on the log, and the first renewal, concern all rooms. The server now logs which peers a timed-out catch-up was waiting for |
 
 ## What stays open
