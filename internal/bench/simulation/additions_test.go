@@ -167,10 +167,16 @@ func TestJoinerJustAfterAHealGetsNoLeaver(t *testing.T) {
 // P3, P5: a joiner gets the local members at once, and agrees with its server on the others in time.
 func TestJoinerAgreesWithItsServerOnAnUnreachablePeer(t *testing.T) {
 	faults := map[string]func(*fixture){
-		"cut":       func(f *fixture) { f.cutServer(serverB) },
-		"slow link": func(f *fixture) { f.degradeLinks(serverB, memnet.Conditions{Latency: 2400 * time.Millisecond}) },
+		"cut": func(f *fixture) { f.cutServer(serverB) },
+		"slow link": func(f *fixture) {
+			// The delay rises in steps, so that the link stays up and its renewals go on.
+			for latency := time.Second; latency <= 6*time.Second; latency += time.Second {
+				f.degradeLinks(serverB, memnet.Conditions{Latency: latency})
+				time.Sleep(limits.ConvergenceTimeout)
+			}
+		},
 		"hung disk": func(f *fixture) {
-			f.Servers[serverB].SetSyncDelay(20 * time.Second)
+			f.Servers[serverB].SetSyncDelay(40 * time.Second)
 			f.startDevice(deviceOptions{server: serverB, id: "writer"})
 		},
 	}
@@ -180,10 +186,11 @@ func TestJoinerAgreesWithItsServerOnAnUnreachablePeer(t *testing.T) {
 				a, b := f.join(serverA, "a"), f.join(serverB, "b")
 				f.waitUntil(5*time.Second, f.verifyCall(a, b))
 				beginFault(f)
-				time.Sleep(8 * time.Second)
-				joiner := f.startDevice(deviceOptions{id: "joiner"})
-				f.waitUntil(time.Second, func() error { return verifyMedia([]*device{a}, []*device{joiner}) })
-				time.Sleep(limits.ConvergenceTimeout - time.Second)
+				time.Sleep(15 * time.Second)
+				joiner := f.startDevice(deviceOptions{id: "joiner", latency: 450 * time.Millisecond}).waitJoined()
+				joinedAt := time.Now()
+				f.waitUntil(2*time.Second, func() error { return verifyMedia([]*device{a}, []*device{joiner}) })
+				time.Sleep(limits.ConvergenceTimeout - time.Since(joinedAt))
 				if listed, watched := joiner.listRoster(), f.listWatchedDevices(serverA); !slices.Contains(listed, b.id) || !slices.Contains(watched, b.id) {
 					f.Errorf("the joiner has %v and a new stream has %v, expected device b in both", listed, watched)
 				}
