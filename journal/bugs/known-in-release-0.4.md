@@ -21,14 +21,14 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K13 | A promotion returns an ended member | [Fixed](moderation/final-reason-is-withdrawn.md) | |
 | K14 | A peer of 0.3 lists a silent device | [Fixed](upgrades/faults-beside-release-0.3.md) | |
 | K15 | A server that was behind added a leaver in a large run | [Fixed](overload/outdated-additions.md) | Reproduced in the simulation only |
-| K16 | Held keys failed to decrypt in a large run | Open, no test | Not traced |
+| K16 | Held keys failed to decrypt in a large run | Open, no test | Not reproduced |
 | K17 | Rosters disagree beside a crash loop | [Open, no test](../decisions/checking/seed-campaign.md) | Seed 815041 |
 | K18 | A ghost after a lost lease and a slow load | [Open, no test](../decisions/checking/seed-campaign.md) | Seed 810026 |
 | K19 | A leaver in the first roster after a heal | [Fixed](overload/outdated-additions.md) for a request that follows the heal. [Open](../../test/known-issues/leaver-listed-after-a-heal) for one that precedes it | |
 | K20 | A paused write adds a leaver | [Open, with a test](../../test/known-issues/paused-write-adds-a-leaver) | SDKs of 0.2 are now refused |
 | K21 | A stale replica's answer releases a held addition | [Fixed](overload/outdated-additions.md) | |
 | K22 | A long grace period shows a member whose leave was lost | [Fixed](recovery/unproven-members.md) | |
-| K23 | A forwarded renewal returns a member whose leave was lost | [Open, no test](tests/checker-excuses.md) | |
+| K23 | A forwarded renewal returns a member whose leave was lost | [Open, with a test](../../test/known-issues/two-snapshots-return-a-leaver) | |
 | K24 | A lost kick returns before the next join | [Open, no test](../decisions/roster/lost-joins.md) | By reading, the reason is now `ENTRY_EXPIRED` |
 | K25 | Concurrent joins exceed `max_call_size` | [Open, with a test](../../test/known-issues/concurrent-joins-exceed-the-call-size) | |
 | K26 | A lost suspension undoes a reinstatement | [Open, with a test](../../test/known-issues/lost-suspension-undoes-a-reinstatement) | |

@@ -188,3 +188,34 @@ func TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime(t *testing.T) {
 		}
 	})
 }
+
+// P3: server C misses the leave, and both servers that have it reboot onto snapshots.
+func TestServerThatLostALeaveWithItsHomeServerListsNoLeaver(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		leaver, b, c := f.join(serverA, "leaver"), f.join(serverB, "b"), f.join(serverC, "c")
+		f.waitUntil(5*time.Second, f.verifyCall(leaver, b, c))
+		time.Sleep(limits.GracePeriod)
+		restored := f.Servers[:serverC]
+		for _, server := range restored {
+			f.requireNoError(server.CopyData(0))
+		}
+		f.cutServer(serverC)
+		leaver.hangUp()
+		time.Sleep(2 * time.Second)
+		for _, server := range restored {
+			server.CutPower()
+		}
+		time.Sleep(limits.RosterFreshness)
+		f.Network.HealAll()
+		for _, server := range restored {
+			if !*omitsTrigger {
+				f.requireNoError(restoreFirstCopy(server))
+			}
+			f.requireNoError(server.Start())
+		}
+		time.Sleep(limits.ResumeGrace + time.Second)
+		if slices.Contains(f.listWatchedDevices(serverB), "leaver") {
+			f.Error("server B lists the leaver again")
+		}
+	})
+}
