@@ -63,39 +63,12 @@ func (l *EdgeLink) SetFeedback(takeKeepAlives func() *pb.EdgeBatch, acknowledgeR
 // ApplyBatch applies the edge's next batch, and takes ownership of it. convertTime returns a lower bound, on the
 // engine's clock, of a time on the edge's. It fails if the engine has stopped or the batch is malformed.
 func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) error {
-	e := l.engine
 	if sessionCount, timeCount := len(batch.KeepAliveSessions), len(batch.KeepAliveTimesUs); sessionCount != timeCount {
 		return fmt.Errorf("edge batch: %d keep-alive sessions, but %d times", sessionCount, timeCount)
 	}
 	needsCommit := slices.ContainsFunc(batch.Inputs, func(input *pb.SessionInput) bool { return input.GetClose() == nil })
-	taskCount := 0
-	for part := range l.joins.prefetchParts(e, batch.Inputs) {
-		var decided []joinPin
-		chunk := part.inputs
-		for start := 0; start <= len(chunk); {
-			taskCount++
-			runCount, _, err := e.submitGroup(task{lane: edgeLane, needsCommit: needsCommit}, len(chunk)+1-start, func(index int) error {
-				if index == 0 && taskCount > 1 {
-					l.applyWaitingKeepAlives(batch, convertTime)
-				}
-				if index += start; index < len(chunk) {
-					l.handleInput(chunk[index], convertTime(clock.Time(chunk[index].WrittenAtUs)), part)
-					return nil
-				}
-				if decided = l.joins.takeDecided(l.edge, part.pins); part.isLast {
-					e.calls.FinishBatch(l.edge, batch, convertTime)
-				}
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-			l.acknowledgeRequests(chunk[start:min(start+runCount, len(chunk))])
-			start += runCount
-		}
-		releasePins(decided)
-	}
-	return nil
+	run := &edgeBatchRun{link: l, batch: batch, convertTime: convertTime, parts: l.joins.splitInputs(batch.Inputs, l.engine.isGraceOver.Load()), needsCommit: needsCommit}
+	return run.applyParts()
 }
 
 // applyWaitingKeepAlives applies and removes the keep-alives of batch and of the next one. It begins each task of batch but the
@@ -109,15 +82,9 @@ func (l *EdgeLink) applyWaitingKeepAlives(batch *pb.EdgeBatch, convertTime func(
 }
 
 // acknowledgeRequests opens the edge's window. A join that waits for its room or for a commit occupies no part of that.
-func (l *EdgeLink) acknowledgeRequests(handled []*pb.SessionInput) {
-	var requestCount uint64
-	for _, input := range handled {
-		if input.GetRequest() != nil {
-			requestCount++
-		}
-	}
+func (l *EdgeLink) acknowledgeRequests(requestCount int) {
 	if feedback := l.feedback.Load(); feedback != nil && requestCount > 0 {
-		feedback.acknowledgeRequests(l.handledCount.Add(requestCount))
+		feedback.acknowledgeRequests(l.handledCount.Add(uint64(requestCount)))
 	}
 }
 

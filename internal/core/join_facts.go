@@ -1,9 +1,9 @@
 package core
 
 import (
-	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,12 +18,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	// maxPartJoinCount bounds the joins that wait for the store reads of later ones.
-	maxPartJoinCount = 16
-	// prefetchConcurrency is the number of an edge's parts that are read while the event loop handles one.
-	prefetchConcurrency = 4
-)
+// maxPartJoinCount bounds the joins that wait for the store reads of later ones.
+const maxPartJoinCount = 16
 
 // joinPrefetcher reads the stored facts of an edge's joins before they reach the event loop. It is safe for concurrent use.
 type joinPrefetcher struct {
@@ -48,7 +44,7 @@ type prefetchedPart struct {
 	// pins has the joins for which mayReadRows is true. Their Pins are set after reads.
 	pins   []joinPin
 	reads  sync.WaitGroup
-	isLast bool
+	isRead atomic.Bool
 	// releaseRooms is set after reads too.
 	releaseRooms func()
 }
@@ -61,6 +57,7 @@ func (p *prefetchedPart) readFacts(e *Engine) {
 	}
 	p.releaseRooms = e.rooms.Prefetcher.PrefetchRooms(roomIDs)
 	e.pinJoins(p.pins)
+	p.isRead.Store(true)
 }
 
 // findKeys returns nil for a message that was not prefetched.
@@ -73,45 +70,22 @@ func (p *prefetchedPart) findKeys(message *pb.Join) *admission.Keys {
 	return nil
 }
 
-// prefetchParts yields inputs in order, in at least one part, and meanwhile reads the rows of the next parts. It needs no iteration.
-func (p *joinPrefetcher) prefetchParts(e *Engine, inputs []*pb.SessionInput) iter.Seq[*prefetchedPart] {
-	return func(yield func(*prefetchedPart) bool) {
-		var started []*prefetchedPart
-		for isFirst := true; isFirst || len(started) > 0; isFirst = false {
-			if isFirst {
-				started = append(started, p.takePart(e, &inputs))
-			}
-			for len(inputs) > 0 && len(started) <= prefetchConcurrency {
-				next := p.takePart(e, &inputs)
-				next.reads.Go(func() { next.readFacts(e) })
-				started = append(started, next)
-			}
-			if isFirst {
-				started[0].readFacts(e) // A single join wakes no goroutine.
-			}
-			if started[0].reads.Wait(); !yield(started[0]) {
-				return
-			}
-			started[0].releaseRooms()
-			started = started[1:]
+// splitInputs returns at least one part, and has read none of them.
+func (p *joinPrefetcher) splitInputs(inputs []*pb.SessionInput, isGraceOver bool) []*prefetchedPart {
+	parts := []*prefetchedPart{{}}
+	for _, input := range inputs {
+		if len(parts[len(parts)-1].pins) == maxPartJoinCount {
+			parts = append(parts, &prefetchedPart{})
 		}
-	}
-}
-
-// takePart removes the next part from inputs.
-func (p *joinPrefetcher) takePart(e *Engine, inputs *[]*pb.SessionInput) *prefetchedPart {
-	part := &prefetchedPart{}
-	for ; len(*inputs) > 0 && len(part.pins) < maxPartJoinCount; *inputs = (*inputs)[1:] {
-		input := (*inputs)[0]
-		if device, message := p.observeInput(input), input.GetRequest().GetJoin(); device != nil && message != nil && mayReadRows(message, e.isGraceOver.Load()) {
+		part := parts[len(parts)-1]
+		if device, message := p.observeInput(input), input.GetRequest().GetJoin(); device != nil && message != nil && mayReadRows(message, isGraceOver) {
 			part.pins = append(part.pins, joinPin{session: input.Session, device: device, message: message})
 		}
 		if input.GetClose() == nil {
 			part.inputs = append(part.inputs, input)
 		}
 	}
-	part.isLast = len(*inputs) == 0
-	return part
+	return parts
 }
 
 // mayReadRows is false for a resume whose membership is probably live, since that reads nothing.

@@ -173,12 +173,20 @@ func (e *Engine) executeEffects() {
 
 // submit returns the error of the task's change, or the error that has stopped the engine.
 func (e *Engine) submit(t *task) error {
+	t.enqueue(e)
+	return t.await(e)
+}
+
+func (t *task) enqueue(e *Engine) {
 	t.done = make(chan struct{})
 	select {
 	case e.lanes[t.lane] <- t:
 	case <-e.stopped:
-		return e.loop.Err
 	}
+}
+
+// await follows enqueue, and returns the result of submit.
+func (t *task) await(e *Engine) error {
 	select {
 	case <-t.done:
 	case <-e.stopped:
