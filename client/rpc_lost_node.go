@@ -37,13 +37,14 @@ func sendProbe(ctx context.Context, pool *http.Transport, serverURL string) (sta
 }
 
 // sendUntilNodeLoss is RoundTrip. Unless request is an upload or a knock, it calls cancel, that of its context, with errLostNode if awaitNodeLoss finds one.
-func (a *authorizedClient) sendUntilNodeLoss(pool *http.Transport, request *http.Request, serverURL string, cancel context.CancelCauseFunc) (*http.Response, error) {
+// It calls handleHealthy, possibly after its return, whenever the node has answered a probe.
+func (a *authorizedClient) sendUntilNodeLoss(pool *http.Transport, request *http.Request, serverURL string, cancel context.CancelCauseFunc, handleHealthy func()) (*http.Response, error) {
 	raceContext, endRace := context.WithCancel(context.Background())
 	defer endRace()
 	startRace := sync.OnceFunc(func() {
 		// A whole waiting room would probe its server every second. A knock has a timeout instead.
 		isKnock := strings.HasSuffix(request.URL.Path, rollcallv1connect.GuestServiceWatchAdmissionProcedure)
-		if getUploadDuration(request) == 0 && !isKnock && a.awaitNodeLoss(raceContext, pool, serverURL) {
+		if getUploadDuration(request) == 0 && !isKnock && a.awaitNodeLoss(raceContext, pool, serverURL, handleHealthy) {
 			cancel(errLostNode)
 		}
 	})
@@ -53,12 +54,15 @@ func (a *authorizedClient) sendUntilNodeLoss(pool *http.Transport, request *http
 // awaitNodeLoss runs beside a request that has a connection of pool and no response. It returns true once a new connection has
 // overtaken a probe of serverURL, which neither a slow link nor a slow request explains, and false when ctx ends. Later
 // requests then use that connection.
-func (a *authorizedClient) awaitNodeLoss(ctx context.Context, pool *http.Transport, serverURL string) bool {
+func (a *authorizedClient) awaitNodeLoss(ctx context.Context, pool *http.Transport, serverURL string, handleHealthy func()) bool {
 	for delay := raceStep; (clock.System{}).Sleep(ctx, delay) == nil; delay = 2 * raceStep {
 		unanswered, markAnswered := context.WithCancel(ctx)
 		go func() {
 			defer markAnswered()
-			_, _ = sendProbe(unanswered, pool, serverURL) // If its connection fails, so does the request.
+			// If its connection fails, so does the request.
+			if status, _ := sendProbe(unanswered, pool, serverURL); status == http.StatusOK {
+				handleHealthy()
+			}
 		}()
 		if a.raceProbe(unanswered, pool, serverURL) {
 			return true

@@ -116,3 +116,40 @@ func TestWatchPassesSeveralHungNodes(t *testing.T) {
 		}
 	})
 }
+
+// P3: a large server answers over 5 s after its start.
+func TestWatchWaitsForAHealthyNodeOfAStartingServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New(memnet.Conditions{Latency: time.Millisecond})
+		defer network.GetHost("device").Crash()
+		defer network.GetHost("127.0.0.1").Crash()
+		listener, err := network.GetHost("127.0.0.1").Listen("tcp", ":80")
+		if err != nil {
+			t.Fatal(err)
+		}
+		mux := http.NewServeMux()
+		mux.Handle("/", connect.NewServerStreamHandlerSimple("/", func(ctx context.Context, _ *pb.WatchRostersRequest, stream *connect.ServerStream[pb.WatchRostersResponse]) error {
+			select {
+			case <-time.After(watchFailoverTimeout + time.Second):
+				return stream.Send(&pb.WatchRostersResponse{})
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}))
+		mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
+		go func() { _ = http.Serve(listener, mux) }()
+		services, err := NewServices(Options{ServerURL: "http://127.0.0.1", FallbackURLs: []string{"http://127.0.0.2"}, Token: NewStaticToken("token"), Dial: network.GetHost("device").Dial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer services.Close()
+		stream, err := services.Admin.WatchRosters(t.Context(), &pb.WatchRostersRequest{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stream.Close()
+		if !stream.Receive() {
+			t.Errorf("the stream has the error %v, expected a response", stream.Err())
+		}
+	})
+}

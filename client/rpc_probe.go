@@ -73,7 +73,7 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 		handleProgress, stopProbes = a.startProbes(cancel, pool, serverURL, getUploadDuration(request))
 		defer stopProbes()
 	}
-	response, err := a.sendUntilNodeLoss(pool, request.WithContext(ctx), serverURL, cancel)
+	response, err := a.sendUntilNodeLoss(pool, request.WithContext(ctx), serverURL, cancel, func() {})
 	if err == nil {
 		if !isStream(response) {
 			// The answer to a probe can wait behind this body, on the same connection or link.

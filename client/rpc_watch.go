@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptrace"
+	"sync"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
@@ -14,7 +15,7 @@ import (
 const (
 	// watchStartTimeout covers the start of a server, which answers once it is ready.
 	watchStartTimeout = 15 * time.Second
-	// watchFailoverTimeout applies if the server has other URLs, and otherwise until there is a connection, since a load
+	// watchFailoverTimeout applies until the node has answered a probe if the server has other URLs, and otherwise until there is a connection, since a load
 	// balancer may select a hung node. It covers a node's wait for an election.
 	watchFailoverTimeout = 5 * time.Second
 )
@@ -28,7 +29,14 @@ func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request
 	if len(a.options.FallbackURLs) == 0 {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(watchStartTimeout) }})
 	}
-	response, err := a.sendUntilNodeLoss(pool, request.WithContext(ctx), serverURL, cancel)
+	// Another node would pass the request to the same leader, where it would wait behind the others again.
+	var extension sync.Once
+	response, err := a.sendUntilNodeLoss(pool, request.WithContext(ctx), serverURL, cancel, func() {
+		if len(a.options.FallbackURLs) > 0 {
+			extension.Do(func() { timer.Reset(watchStartTimeout) })
+		}
+	})
+	extension.Do(func() {})
 	timer.Stop()
 	if err != nil {
 		defer cancel(nil)
