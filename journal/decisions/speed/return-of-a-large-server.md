@@ -60,7 +60,11 @@ A TLS handshake cost 0.5 to 0.7 ms there, which is its floor. `net/http` added a
 
 A second run had the new budget, and **was worse**: it had violations from 10 s after the start, where the first had 10. Its rates reached 70,000 to 120,000 packets a second within 1.5 s, and 83% of the devices had resumed at the core
 by readiness. But the handshakes that it no longer held back competed with the leader's load, which ended at 2.8 s, and the server was ready at 5.2 s. The followers were then mostly idle until the first batch arrived, at about 7 s.
-80% of the devices had their rosters at 9 s, and the last at 13 s. A leader of several nodes now leaves handshakes an eighth of its threads instead of a quarter, and the devices that wait there reach the followers by their sweep.
+80% of the devices had their rosters at 9 s, and the last at 13 s. A leader of several nodes now leaves handshakes an eighth of its threads instead of a quarter.
+
+Two more causes showed in that run. The rate had grown unused, so the snapshots and the key rotations that follow the first batch went out unpaced, and the followers lost packets and stayed overloaded until 17 s.
+Until the core has counted no absent device, the rate now stays at the peak that the handshakes have spent. That cause is inferred, since the run has no trace of the rate.
+And the Go SDK gave up 25 `WatchRosters` streams after 5 s, about 1 s after the server was ready. It now waits 15 s once its node has answered a health check.
 
 ## The first batch
 
