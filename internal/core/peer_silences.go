@@ -52,7 +52,7 @@ func (w *silenceWriter) advanceSilences(e *Engine) {
 			e.outages.SetExpected(p.Name, isExpected && e.options.Directory.IsActive(p.Name), e.loop.Now)
 		}
 		roundTrip, hasWaitingEvents := federation.GetEventDelays(e.ensurePeer(p.Name).link)
-		e.replication.UpdateCutOff(p, e.outages, roundTrip, hasWaitingEvents)
+		p.UpdateCutOff(e.outages, roundTrip, hasWaitingEvents, e.loop.Now)
 	}
 	if e.loop.Pipeline.GetSyncDuration(e.loop.Now) >= silenceResolution {
 		// On a slow disk these writes would delay every renewal. The stored value expires meanwhile.

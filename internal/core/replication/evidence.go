@@ -11,12 +11,12 @@ import (
 // A reader gains a member only on recent evidence that it has not left, which is checked at the write (P3). This file dates
 // that evidence. See journal/decisions/failures/addition-age.md.
 
-// UpdateCutOff decides, at each tick, whether a timely renewal of p is still to be expected. The last two arguments describe its
+// UpdateCutOff decides, at each tick, whether a timely renewal of p is still to be expected. roundTrip and hasWaitingEvents describe its
 // link. A peer whose renewals are only late is not cut off, since its leaves are on their way.
-func (m *Machine) UpdateCutOff(p *Peer, outages *roomsync.Outages, roundTrip time.Duration, hasWaitingEvents bool) {
+func (p *Peer) UpdateCutOff(outages *roomsync.Outages, roundTrip time.Duration, hasWaitingEvents bool, now clock.Time) {
 	// Each commit of a peer is followed by a renewal. So one that sends none has none, even with a link: it is starting, or its disk hangs.
-	isSilent := !hasWaitingEvents && m.now.Sub(p.heardAt) > limits.MaxAdditionAge &&
-		(m.now.Sub(outages.GetEndTime()) >= roomsync.AnswerTimeout || !p.isLinked && outages.IsSilent(p.Name, false, m.now))
+	isSilent := !hasWaitingEvents && now.Sub(p.heardAt) > limits.MaxAdditionAge &&
+		(now.Sub(outages.GetEndTime()) >= roomsync.AnswerTimeout || !p.isLinked && outages.IsSilent(p.Name, false, now))
 	p.isCutOff = isSilent || roundTrip > outageThreshold
 }
 
