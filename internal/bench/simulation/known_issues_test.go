@@ -288,7 +288,11 @@ func TestJoinersOfOneCallRedialAfterALongOverload(t *testing.T) {
 }
 
 // P1, P5, P8: each pause exceeds the extended election timeout.
-func TestRepeatedLongPausesOfLeadersDelayNothing(t *testing.T) { simulateLeaderPauses(t, 2, 2.1) }
+func TestRepeatedLongPausesOfLeadersDelayNothing(t *testing.T) {
+	// This schedule alone passes in some orders of the goroutines.
+	t.Run("2 s in 2.1 s", func(t *testing.T) { simulateLeaderPauses(t, 2, 2.1) })
+	t.Run("1.9 s in 1.95 s", func(t *testing.T) { simulateLeaderPauses(t, 1.9, 1.95) })
+}
 
 // P6: as behind one proxy.
 func TestDeviceWithoutAResumeMarkKeepsItsMembershipAtTheAddressOfJoiners(t *testing.T) {

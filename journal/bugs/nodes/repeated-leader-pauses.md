@@ -17,3 +17,4 @@ The timers [have changed](../../decisions/failures/takeover.md#elections): the r
 **Not fixed.** Longer pauses. A timeout that covers them leaves no time for a takeover within 4 s, so they need links that outlive a leader. That was not built: it moves the federation's sessions to every node.
 
 **Test.** `TestRepeatedShortPausesOfLeadersDelayNothing`. The known issue now pauses for 2 s in every 2.1 s.
+That schedule came to pass in 2 of 16 runs, so the known issue also pauses for 1.9 s in every 1.95 s. Pauses of 1.4 s in every 1.5 s gave one `P1.not_mirrored` in each of 4 runs.
