@@ -129,13 +129,16 @@ func (l *EdgeLink) adoptRequestedRoom(session uint64, request *pb.ClientMessage)
 	}
 }
 
-// sendEdgeBatches sends once the open batch is durable. Complete batches go in parallel, since each takes up to 0.3 s to encode or apply.
+// minParallelUpdateCount is the rooms and leases of a batch that take about 0.2 ms to encode or apply.
+const minParallelUpdateCount = 256
+
+// sendEdgeBatches sends once the open batch is durable. Large batches go in parallel, since each takes up to 0.3 s to encode or apply.
 func (e *Engine) sendEdgeBatches(batches []call.EdgeBatch) {
 	var senders sync.WaitGroup
 	for _, taken := range batches {
 		link := e.edges[taken.Edge]
 		send := func() { link.send(taken.Batch) }
-		if taken.Batch.IsComplete {
+		if taken.Batch.IsComplete || len(taken.Batch.Rooms)+len(taken.Batch.Leases.GetLeases()) >= minParallelUpdateCount {
 			e.loop.Pipeline.AddEffect(func() { senders.Go(send) })
 		} else {
 			e.loop.Pipeline.AddEffect(send)

@@ -106,10 +106,10 @@ func (e *Engine) takeTask() (next *task) {
 	adoptions := e.lanes[adoptionLane]
 	if len(adoptions) > 0 {
 		isIdle := !slices.ContainsFunc(e.lanes[:adoptionLane], func(queue chan *task) bool { return len(queue) > 0 })
-		if isIdle || e.isAdoptionDue() {
+		if e.isAdoptionDue(isIdle) {
 			return <-adoptions
 		}
-		adoptions = nil // Another lane has a task.
+		adoptions = nil // Another lane has a task, or the next finalisation will be one.
 	}
 	select {
 	case next = <-e.lanes[commitLane]:

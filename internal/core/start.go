@@ -23,6 +23,8 @@ const (
 	maxStartDelay = time.Second
 	// maxLoadGroupSize is the rooms that share a task. While devices reconnect, each task costs a pass of the scheduler.
 	maxLoadGroupSize = 128
+	// maxIdleAdoptionCount bounds the rooms that the idle time adds to one batch, since its finalisation and its release delay every join.
+	maxIdleAdoptionCount = 128
 	// urgentLeaseAge is the age of a lease from which its room is adopted at once, since a lease fires only in an adopted room.
 	urgentLeaseAge = limits.MaxSilence / 2
 	// urgencyCheckInterval adopts such a room before that lease is due (P2).
@@ -55,14 +57,17 @@ func (e *Engine) adoptRooms(rooms []preload.Room) error {
 	return group.Wait()
 }
 
-// isAdoptionDue reports whether the adoption runs a task although another lane has a task. At first the loop belongs to the
+// isAdoptionDue reports whether the adoption's next task precedes those of the other lanes, which with isIdle have none. At first the loop belongs to the
 // resumes and joins that the failover has held up. Then the adoption keeps to a schedule, with up to half of the loop.
-func (e *Engine) isAdoptionDue() bool {
+func (e *Engine) isAdoptionDue(isIdle bool) bool {
 	deferred, age := &e.rooms.Deferred, e.loop.Now.Sub(e.options.StartedAt)
 	isLate := func(share float64, deadline time.Duration) bool {
 		return share > 0 && age >= adoptionScheduleStart && age+time.Duration(share*float64(scheduledAdoptionDuration)) > deadline
 	}
-	return (isLate(deferred.GetUrgentShare(), urgentAdoptionDeadline) || isLate(deferred.GetRemainingShare(), adoptionDeadline)) && e.loop.Now.Sub(e.adoptedAt) >= maxTaskDuration
+	if isLate(deferred.GetUrgentShare(), urgentAdoptionDeadline) || isLate(deferred.GetRemainingShare(), adoptionDeadline) {
+		return isIdle || e.loop.Now.Sub(e.adoptedAt) >= maxTaskDuration
+	}
+	return isIdle && (deferred.CountUnpublished() < maxIdleAdoptionCount || !e.recovery.IsServing())
 }
 
 // adoptRoomGroup reads the rooms that are not preloaded outside any iteration. An error stops the engine.

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"slices"
+
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -68,12 +70,15 @@ func (e *Edge) DigestRosters() *pb.RosterDigests {
 	digests.RemoteMemberCounts = map[string]uint32{}
 	for _, r := range rooms {
 		r.mutex.Lock()
-		digests.Sums[r.id] = r.digestSum
+		if digests.Sums[r.id] = r.digestSum; r.stateDigest != 0 {
+			digests.StateDigests = append(digests.StateDigests, r.stateDigest)
+		}
 		if remoteCount := len(r.byID) - r.origins[0].memberCount; remoteCount > 0 {
 			digests.RemoteMemberCounts[r.id] = uint32(remoteCount)
 		}
 		r.mutex.Unlock()
 	}
+	slices.Sort(digests.StateDigests)
 	return digests
 }
 

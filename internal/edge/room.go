@@ -46,6 +46,8 @@ type room struct {
 	hands      handQueue
 	// digestSum is the sum of the members' hashes.
 	digestSum uint64
+	// stateDigest is the RoomUpdate.state_digest of the moderators and the description, or zero.
+	stateDigest uint64
 	// pendingSince is zero, or the last finalisation that the room has while it awaits a new core's first update.
 	pendingSince clock.Time
 	byID         map[event.MembershipID]*member
@@ -181,6 +183,9 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 	}
 	r.setModerators(update.Moderators, now, &summary)
 	r.setDescription(update.Description, now)
+	if update.Moderators != nil {
+		r.stateDigest = update.StateDigest
+	}
 	for _, removed := range update.Removals {
 		removal := &pb.Removal{Reason: removed.Removal.GetReason(), ConfirmedAtUs: int64(convertTime(clock.Time(removed.Removal.GetConfirmedAtUs())))}
 		removal.DepartureProof, removal.ArrivedAtUs = removed.Removal.GetDepartureProof(), int64(convertTime(clock.Time(removed.Removal.GetArrivedAtUs())))

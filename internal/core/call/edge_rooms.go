@@ -1,6 +1,8 @@
 package call
 
 import (
+	"slices"
+
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -54,7 +56,7 @@ func listRooms(rooms map[string]*Room) (updates []*pb.RoomUpdate) {
 			continue
 		}
 		whole := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), Entries: make([]*pb.RoomEntry, 0, r.roster.Len())}
-		whole.Moderators, whole.Description = r.describeState()
+		r.describeState().copyTo(whole)
 		for entry := range r.roster.ListPublished() {
 			whole.Entries = append(whole.Entries, newRoomEntry(entry))
 		}
@@ -113,7 +115,7 @@ func (c digestCache) computeSum(update *pb.RoomUpdate, salt uint64) uint64 {
 	return sum
 }
 
-// selectUpdates omits the entries of each first update that matches the edge's digest. It does not change updates.
+// selectUpdates omits the entries of each first update that matches the edge's digest, and then its state if the edge has that too. It does not change updates.
 func (edge *Edge) selectUpdates(updates []*pb.RoomUpdate, cache digestCache) []*pb.RoomUpdate {
 	sums := edge.digests.GetSums()
 	if len(sums) == 0 {
@@ -127,7 +129,10 @@ func (edge *Edge) selectUpdates(updates []*pb.RoomUpdate, cache digestCache) []*
 			continue
 		}
 		if delete(sums, update.RoomId); !update.IsUnloaded && sum == cache.computeSum(update, edge.digests.Salt) {
-			selected[index] = &pb.RoomUpdate{RoomId: update.RoomId, Origins: update.Origins, Moderators: update.Moderators, Description: update.Description, HasSameEntries: true}
+			selected[index] = &pb.RoomUpdate{RoomId: update.RoomId, Origins: update.Origins, HasSameEntries: true}
+			if _, hasState := slices.BinarySearch(edge.digests.StateDigests, update.StateDigest); !hasState {
+				selected[index].Moderators, selected[index].Description, selected[index].StateDigest = update.Moderators, update.Description, update.StateDigest
+			}
 		}
 	}
 	return selected

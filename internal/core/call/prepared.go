@@ -24,8 +24,3 @@ func (prepared PreparedMemberships) Register(m *Machine, r *Room) {
 		registerMembership(m, r, &prepared.memberships[index])
 	}
 }
-
-// SetState gives a room that has not been published the results of Graph.ListModerators and Graph.DescribeRoom.
-func (r *Room) SetState(moderators *pb.Moderators, description *pb.RoomDescription) {
-	r.moderators, r.description, r.HasPublishedState = moderators, description, true
-}

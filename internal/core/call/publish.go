@@ -42,8 +42,8 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 		}
 	}
 	if !r.HasPublishedState || !r.isPublished {
-		r.moderators, r.description = r.describeState()
-		update.Moderators, update.Description, r.HasPublishedState = r.moderators, r.description, true
+		r.publishedState, r.HasPublishedState = r.describeState(), true
+		r.publishedState.copyTo(update)
 	}
 	if !r.isPublished {
 		r.appendRetainedEntries(update)
@@ -52,13 +52,6 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 	if len(changes) > 0 || len(update.Origins) > 0 || update.Moderators != nil {
 		m.roomUpdates = append(m.roomUpdates, update)
 	}
-}
-
-func (r *Room) describeState() (*pb.Moderators, *pb.RoomDescription) {
-	if r.HasPublishedState {
-		return r.moderators, r.description
-	}
-	return &pb.Moderators{UserIds: r.state.GetGraph().ListModerators()}, r.state.GetGraph().DescribeRoom()
 }
 
 func newRoomEntry(entry *roster.Entry) *pb.RoomEntry {

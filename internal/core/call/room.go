@@ -80,9 +80,8 @@ type Room struct {
 	hasLoadedHeads bool
 	// HasPublishedState must be cleared when the result of Graph.DescribeRoom may have changed.
 	HasPublishedState bool
-	// moderators and description are valid with HasPublishedState. A new edge gets them without a read of the graph's pages.
-	moderators  *pb.Moderators
-	description *pb.RoomDescription
+	// publishedState is valid with HasPublishedState. A new edge gets it without a read of the graph's pages.
+	publishedState *PublishedState
 	// isPublished is set by the first PublishRoom.
 	isPublished bool
 }

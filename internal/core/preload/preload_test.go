@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -90,7 +92,7 @@ func (r *testRoom) advancePosition() {
 
 // describeGraph is a ReviewFunc that names the heads of the graph.
 func describeGraph(control *graph.Graph, _ []PreparedOrigin) Review {
-	return Review{Description: &pb.RoomDescription{State: &pb.RoomState{Name: fmt.Sprint(control.GetState().GetHeads())}}}
+	return Review{State: call.NewPublishedState(control.GetRoomID(), []string{fmt.Sprint(control.GetState().GetHeads())}, nil)}
 }
 
 func (r *testRoom) getMembershipID(deviceID string) event.MembershipID {
@@ -143,8 +145,8 @@ func checkPrepared(t *rapid.T, opened *store.Store, rooms Rooms, isEveryRoomPrep
 			}
 			continue
 		}
-		if actual, expected := room.Prepared.Review.Description.State.Name, fmt.Sprint(room.Graph.GetState().GetHeads()); actual != expected {
-			t.Fatalf("the review had the heads %s, expected %s", actual, expected)
+		if actual, expected := room.Prepared.Review, describeGraph(room.Graph, nil); !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("the review is %+v, expected %+v", actual.State, expected.State)
 		}
 		entries := room.Prepared.Origins[0].Entries
 		if !slices.EqualFunc(entries, stored.LiveEntries, func(a roster.Entry, b *event.Event) bool { return a.EventID == b.ID && a.UserID == b.Body.Sender }) {

@@ -42,9 +42,8 @@ type Review struct {
 	HasJoinedModerators bool
 	// HasOnlyOwnServer is set if this server is the room's only participant.
 	HasOnlyOwnServer bool
-	// Moderators and Description are both nil, or those of a pb.RoomUpdate.
-	Moderators  *pb.Moderators
-	Description *pb.RoomDescription
+	// State may be nil.
+	State *call.PublishedState
 }
 
 // ReviewFunc is called within graph.Inspect.

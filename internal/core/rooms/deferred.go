@@ -31,6 +31,8 @@ type DeferredRooms struct {
 	scannedRoomsByUser map[string][]store.RoomHash
 	// hasUnpublishedRoom is set from an adoption until the next finalisation.
 	hasUnpublishedRoom bool
+	// unpublishedCount is the adoptions since the last finalisation.
+	unpublishedCount int
 	// awaitedRoomIDs has the rooms whose queues the next finalisation resumes.
 	awaitedRoomIDs []string
 }
@@ -58,6 +60,9 @@ func (d *DeferredRooms) Count() int { return len(d.rooms.ByID) }
 func (d *DeferredRooms) GetRemainingShare() float64 {
 	return float64(d.Count()) / float64(max(d.initialCount, 1))
 }
+
+// CountUnpublished returns the adoptions since the last MarkPublished.
+func (d *DeferredRooms) CountUnpublished() int { return d.unpublishedCount }
 
 // Has reports whether a room is deferred.
 func (d *DeferredRooms) Has(roomID string) bool { return d.rooms.ByID[roomID] != nil }
@@ -125,7 +130,7 @@ func (d *DeferredRooms) awaitFinalization(r *Room) error {
 
 // MarkPublished follows each finalisation of a server that is serving.
 func (d *DeferredRooms) MarkPublished() {
-	if d.hasUnpublishedRoom {
+	if d.unpublishedCount = 0; d.hasUnpublishedRoom {
 		if d.hasUnpublishedRoom = false; d.Count() == 0 {
 			d.rooms = preload.Rooms{}
 			d.awaitedRoomIDs = append(d.awaitedRoomIDs, allRooms)
@@ -216,7 +221,7 @@ func (d *DeferredRooms) AdoptLoaded(roomID string, control *graph.Graph, stored 
 	if !errors.Is(loadErr, graph.ErrNeedsJob) {
 		d.markRegistered(deferred.Hash)
 	}
-	d.hasUnpublishedRoom = true
+	d.hasUnpublishedRoom, d.unpublishedCount = true, d.unpublishedCount+1
 	switch {
 	case control != nil:
 		adopted := t.addRoom(roomID, stored, control, deferred.Prepared)

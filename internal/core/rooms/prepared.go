@@ -3,13 +3,13 @@ package rooms
 import (
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // ReviewPreloaded is a preload.ReviewFunc. It applies the rules of a loaded room, but has no Table. So it leaves guests, admissions
@@ -21,7 +21,7 @@ func ReviewPreloaded(control *graph.Graph, origins []preload.PreparedOrigin) (re
 	state := control.GetState()
 	r := &Room{Control: control, Room: &replication.Room{ID: control.GetRoomID(), Roster: roster.New(nil)}}
 	r.Attendees.room, r.Admissions.room, r.Stage.room = r, r, r
-	review.Moderators, review.Description = &pb.Moderators{UserIds: state.ListModerators()}, roomgraph.DescribeRoom(state)
+	review.State = call.NewPublishedState(r.ID, state.ListModerators(), roomgraph.DescribeRoom(state))
 	review.AdmitsEveryEntry, review.HasJoinedModerators = !hasStageSetting(r.GetSettings()), true
 	review.HasOnlyOwnServer = slices.Equal(state.ListServers(), []string{origins[0].ServerName})
 	for index, origin := range origins {
@@ -58,8 +58,8 @@ func addPreparedEntries(r *Room, prepared *preload.Prepared) {
 	}
 	prepared.Memberships.Register(r.table.Calls, r.Call)
 	r.Attendees.hasJoinedModerators = review.HasJoinedModerators
-	if review.Description != nil {
-		r.Call.SetState(review.Moderators, review.Description)
+	if review.State != nil {
+		r.Call.SetState(review.State)
 	}
 	if review.AdmitsEveryEntry {
 		r.powerEventCount = roomgraph.GetPowerEventCount(r.GetState()) // The review has covered those events.

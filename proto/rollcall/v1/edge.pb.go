@@ -758,10 +758,12 @@ type RoomUpdate struct {
 	HasSameEntries bool `protobuf:"varint,6,opt,name=has_same_entries,json=hasSameEntries,proto3" json:"has_same_entries,omitempty"`
 	// The first update is still to come, and the edge may lack a leave. No renewal confirms the room until then.
 	IsStale bool `protobuf:"varint,20,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
-	// Set in a room's first update, in a complete batch, and after a change.
+	// Set in a room's first update, in a complete batch, and after a change, unless `RosterDigests.state_digests` has `state_digest`.
 	Moderators *Moderators `protobuf:"bytes,7,opt,name=moderators,proto3" json:"moderators,omitempty"`
 	// Set together with `moderators`.
 	Description *RoomDescription `protobuf:"bytes,60,opt,name=description,proto3" json:"description,omitempty"`
+	// A hash of `room_id`, `moderators` and `description`, set together with them. Release 0.4 sets none.
+	StateDigest uint64 `protobuf:"fixed64,230,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
 	// In a room's first update: members of other servers that the previous core may have shown. The edge keeps those that it has,
 	// and a later update lists or removes each. Until then, the RoomOrigin of their server has no `confirmed_at_us`.
 	UndecidedIds  [][]byte `protobuf:"bytes,61,rep,name=undecided_ids,json=undecidedIds,proto3" json:"undecided_ids,omitempty"`
@@ -862,6 +864,13 @@ func (x *RoomUpdate) GetDescription() *RoomDescription {
 	return nil
 }
 
+func (x *RoomUpdate) GetStateDigest() uint64 {
+	if x != nil {
+		return x.StateDigest
+	}
+	return 0
+}
+
 func (x *RoomUpdate) GetUndecidedIds() [][]byte {
 	if x != nil {
 		return x.UndecidedIds
@@ -880,8 +889,10 @@ type RosterDigests struct {
 	Position *BatchPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// By room ID, the number of members of other servers, unless it is zero.
 	RemoteMemberCounts map[string]uint32 `protobuf:"bytes,61,rep,name=remote_member_counts,json=remoteMemberCounts,proto3" json:"remote_member_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last `RoomUpdate.state_digest` of each room, in ascending order.
+	StateDigests  []uint64 `protobuf:"fixed64,230,rep,packed,name=state_digests,json=stateDigests,proto3" json:"state_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterDigests) Reset() {
@@ -938,6 +949,13 @@ func (x *RosterDigests) GetPosition() *BatchPosition {
 func (x *RosterDigests) GetRemoteMemberCounts() map[string]uint32 {
 	if x != nil {
 		return x.RemoteMemberCounts
+	}
+	return nil
+}
+
+func (x *RosterDigests) GetStateDigests() []uint64 {
+	if x != nil {
+		return x.StateDigests
 	}
 	return nil
 }
@@ -1888,7 +1906,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05Lease\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12'\n" +
 	"\x10keep_alive_at_us\x18\x02 \x01(\x03R\rkeepAliveAtUs\x12\x1b\n" +
-	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\xc4\x03\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\xe8\x03\n" +
 	"\n" +
 	"RoomUpdate\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x124\n" +
@@ -1902,13 +1920,15 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
 	"moderators\x18\a \x01(\v2\x17.rollcall.v1.ModeratorsR\n" +
 	"moderators\x12>\n" +
-	"\vdescription\x18< \x01(\v2\x1c.rollcall.v1.RoomDescriptionR\vdescription\x12#\n" +
-	"\rundecided_ids\x18= \x03(\fR\fundecidedIds\"\xfb\x02\n" +
+	"\vdescription\x18< \x01(\v2\x1c.rollcall.v1.RoomDescriptionR\vdescription\x12\"\n" +
+	"\fstate_digest\x18\xe6\x01 \x01(\x06R\vstateDigest\x12#\n" +
+	"\rundecided_ids\x18= \x03(\fR\fundecidedIds\"\xa1\x03\n" +
 	"\rRosterDigests\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.rollcall.v1.RosterDigests.SumsEntryR\x04sums\x126\n" +
 	"\bposition\x18\x03 \x01(\v2\x1a.rollcall.v1.BatchPositionR\bposition\x12d\n" +
-	"\x14remote_member_counts\x18= \x03(\v22.rollcall.v1.RosterDigests.RemoteMemberCountsEntryR\x12remoteMemberCounts\x1a7\n" +
+	"\x14remote_member_counts\x18= \x03(\v22.rollcall.v1.RosterDigests.RemoteMemberCountsEntryR\x12remoteMemberCounts\x12$\n" +
+	"\rstate_digests\x18\xe6\x01 \x03(\x06R\fstateDigests\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aE\n" +

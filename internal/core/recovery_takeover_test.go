@@ -54,3 +54,21 @@ func TestIdleRoomOfAJoinIsLoadedOutsideTheEventLoop(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstUpdateHasTheStateOnlyIfTheEdgeLacksIt(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		a.join("u", roomID)
+		time.Sleep(time.Second)
+		earlierDigests := a.edge.DigestRosters()
+		must(a.engine.SetPowerLevel(f.t.Context(), roomID, a.getUserID("owner"), a.getUserID("moderator"), 50))
+		time.Sleep(time.Second)
+		if update := a.readCompleteBatch(earlierDigests).Rooms[0]; !update.HasSameEntries || len(update.Moderators.GetUserIds()) != 2 || update.Description == nil {
+			t.Errorf("an edge that has missed a promotion got %v, expected 2 moderators and a description", update)
+		}
+		if update := a.readCompleteBatch(a.edge.DigestRosters()).Rooms[0]; update.Moderators != nil || update.Description != nil {
+			t.Errorf("a current edge got %v, expected no state", update)
+		}
+	})
+}
