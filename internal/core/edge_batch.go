@@ -31,8 +31,8 @@ type edgeBatchRun struct {
 // edgeTask is a task of an edgeBatchRun, and what it has done.
 type edgeTask struct {
 	task
-	inputCount, requestCount, partCount int
-	decided                             []joinPin
+	inputCount, partCount int
+	decided               []joinPin
 }
 
 // applyParts must not run in an iteration.
@@ -59,7 +59,7 @@ func (r *edgeBatchRun) applyParts() error {
 		if err := oldest.await(e); err != nil {
 			return err
 		}
-		r.link.acknowledgeRequests(oldest.requestCount)
+		r.link.acknowledgeRequests()
 		releasePins(oldest.decided)
 		for range oldest.partCount {
 			r.parts[finishedCount].releaseRooms()
@@ -97,10 +97,13 @@ func (r *edgeBatchRun) runStep(t *edgeTask) {
 	l, part := r.link, r.parts[r.partIndex]
 	if r.hasStarted = true; r.inputIndex < len(part.inputs) {
 		input := part.inputs[r.inputIndex]
-		if r.inputIndex, t.inputCount = r.inputIndex+1, t.inputCount+1; input.GetRequest() != nil {
-			t.requestCount++
-		}
+		r.inputIndex, t.inputCount = r.inputIndex+1, t.inputCount+1
+		e, startedAt := l.engine, l.engine.loop.Now
 		l.handleInput(input, r.convertTime(clock.Time(input.WrittenAtUs)), part)
+		if request := input.GetRequest(); request.GetUpdate() != nil || request.GetJoin() != nil && !request.GetJoin().IsResume {
+			e.executeEffects()
+			e.peerPriority.chargeRequest(startedAt, e.options.Clock)
+		}
 		return
 	}
 	t.decided, t.partCount = append(t.decided, l.joins.takeDecided(l.edge, part.pins)...), t.partCount+1

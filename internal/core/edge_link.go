@@ -55,7 +55,7 @@ func (l *EdgeLink) Close() {
 
 // SetFeedback must precede the first batch, and neither function may block. ApplyBatch calls takeKeepAlives, which removes and
 // returns those that wait for the next batch, or nil, so that they pass the requests of a long batch (P6). Their times must be on
-// the batches' clock. It calls acknowledgeRequests after each task, with the number of requests that it has handled in all.
+// the batches' clock. acknowledgeRequests gets the number of requests that the link has handled in all, on several goroutines and so in any order.
 func (l *EdgeLink) SetFeedback(takeKeepAlives func() *pb.EdgeBatch, acknowledgeRequests func(handledCount uint64)) {
 	l.feedback.Store(&edgeFeedback{takeKeepAlives, acknowledgeRequests})
 }
@@ -81,15 +81,23 @@ func (l *EdgeLink) applyWaitingKeepAlives(batch *pb.EdgeBatch, convertTime func(
 	}
 }
 
-// acknowledgeRequests opens the edge's window. A join that waits for its room or for a commit occupies no part of that.
-func (l *EdgeLink) acknowledgeRequests(requestCount int) {
-	if feedback := l.feedback.Load(); feedback != nil && requestCount > 0 {
-		feedback.acknowledgeRequests(l.handledCount.Add(uint64(requestCount)))
+// acknowledgeRequests opens the edge's window, unless the open batch is full or peers go first. Each finalisation calls it again.
+// A join that waits for its room or for its commit occupies no part of that window. It needs no iteration.
+func (l *EdgeLink) acknowledgeRequests() {
+	e := l.engine
+	if feedback := l.feedback.Load(); feedback != nil && !e.batchLimit.isFull() && !e.peerPriority.isDelaying(e.options.Clock.Now()) {
+		feedback.acknowledgeRequests(l.handledCount.Load())
 	}
 }
 
 func (l *EdgeLink) handleInput(input *pb.SessionInput, writtenAt clock.Time, part *prefetchedPart) {
 	request := input.GetRequest()
+	if request != nil {
+		l.handledCount.Add(1)
+		if !request.GetJoin().GetIsResume() && request.GetLobbyRequest() == nil {
+			l.engine.batchLimit.requestCount.Add(1)
+		}
+	}
 	if beforeJoin := l.engine.options.BeforeJoin; beforeJoin != nil && request.GetJoin() != nil {
 		beforeJoin()
 	}

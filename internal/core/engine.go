@@ -140,6 +140,8 @@ type Engine struct {
 
 	calls        *call.Machine
 	edges        map[*call.Edge]*EdgeLink
+	peerPriority peerPriority
+	batchLimit   batchLimit
 	expiredRows  expiredRows
 	requestHooks requests.Hooks
 	accounts     *account.Table

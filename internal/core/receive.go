@@ -72,6 +72,9 @@ func (from *sender) applyInput(input inbound.Input) error {
 	if err := from.engine.admitInput(from.Name, panics.PeerMessages); err != nil {
 		return err
 	}
+	if from.lane == federation.LaneEvents {
+		from.engine.peerPriority.observeMessage(from.Name, input.ArrivedAt, from.engine.loop.Now)
+	}
 	switch body := input.Body.(type) {
 	case *pb.ReplicationMessage_Renewal:
 		from.ServedAt = from.engine.loop.Now

@@ -47,11 +47,6 @@ func (l *Link) sendRequest(device *pb.SessionOpen, input *pb.SessionInput, class
 		l.addInput(input)
 		return
 	}
-	// The caller holds the session's mutex, so each refusal needs another goroutine.
-	if input.GetRequest().GetJoin().GetIsMove() {
-		go l.refuseRequests([]waitingRequest{{input, class}}, func() error { return errLateMove })
-		return
-	}
 	// Joiners who give up in an overload would otherwise have their joins admitted with the priority of their leaves.
 	backlog, refused := l.queue.addRequest(waitingRequest{input, class}, l.edge.overload.isOverloaded.Load(), now)
 	if id, isValid := computeJoinID(device, input.GetRequest().GetJoin()); isValid {
@@ -61,7 +56,7 @@ func (l *Link) sendRequest(device *pb.SessionOpen, input *pb.SessionInput, class
 		}
 	}
 	if len(refused) > 0 {
-		go l.refuseRequests(refused, func() error { return errSuperseded })
+		go l.refuseRequests(refused, func() error { return errSuperseded }) // The caller holds the session's mutex.
 	}
 }
 
@@ -105,8 +100,13 @@ func (l *Link) AcknowledgeRequests(handledCount uint64) {
 	l.dequeued.Broadcast()
 	for l.window.hasCapacity() && !l.queue.isEmpty() {
 		input, needsClose := l.queue.takeRequest(now)
-		l.window.recordRequest(now)
-		if l.addInput(input); needsClose {
+		if input.GetRequest().GetJoin().GetIsMove() && now.Sub(clock.Time(input.WrittenAtUs)) > maxMoveAge {
+			go l.refuseRequests([]waitingRequest{{input: input}}, func() error { return errLateMove })
+		} else {
+			l.window.recordRequest(now)
+			l.addInput(input)
+		}
+		if needsClose {
 			l.addInput(newCloseInput(input.Session))
 		}
 	}

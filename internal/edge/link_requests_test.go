@@ -176,9 +176,9 @@ func TestPipelinedRequestsKeepTheirOrderInABoundedQueue(t *testing.T) {
 }
 
 // P6: a late move would displace the connection that its device has kept.
-func TestMoveDoesNotWaitForTheWindow(t *testing.T) {
+func TestMoveThatWaitsTooLongForTheWindowIsRefused(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
-		core := c.connectSlowCore(time.Second, 0)
+		core := c.connectSlowCore(maxMoveAge, 0)
 		for range MinWindowSize {
 			d := c.openDevice()
 			d.send(d.newRequest(1, resumeClass))

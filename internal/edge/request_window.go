@@ -8,7 +8,7 @@ import (
 
 const (
 	// MinWindowSize is the requests that an edge may always have at the core. The core must acknowledge before it has handled that many.
-	MinWindowSize = 16
+	MinWindowSize = 4
 	// targetCoreDelay is how long the requests of a full window wait for the event loop. It outlasts a finalisation of a large server.
 	targetCoreDelay = 200 * time.Millisecond
 	// maxWindowGrowth bounds the factor by which the window grows in one round trip, since a few cheap requests predict little.

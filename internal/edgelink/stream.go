@@ -86,11 +86,13 @@ func (s *stream) sendMessage(message *pb.EdgeLinkMessage) {
 	s.writer.Send(message)
 }
 
-// acknowledgeRequests sets EdgeLinkMessage.handled_request_count. It needs a message of its own only after half of the smallest window.
+// acknowledgeRequests raises EdgeLinkMessage.handled_request_count. It needs a message of its own only after half of the smallest window.
 func (s *stream) acknowledgeRequests(handledCount uint64) {
 	s.mutex.Lock()
-	s.handledCount = &handledCount
-	isDue := handledCount-s.statedCount >= edge.MinWindowSize/2
+	if s.handledCount == nil || handledCount > *s.handledCount {
+		s.handledCount = &handledCount
+	}
+	isDue := *s.handledCount-s.statedCount >= edge.MinWindowSize/2
 	s.mutex.Unlock()
 	if isDue {
 		s.sendMessage(&pb.EdgeLinkMessage{})

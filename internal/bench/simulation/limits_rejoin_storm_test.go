@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -161,5 +162,59 @@ func TestResumePassesTheJoinsOfOtherDevices(t *testing.T) {
 		f.bystander.host.Crash()
 		time.Sleep(3 * time.Minute)
 		f.requireSameMembership(f.bystander)
+	})
+}
+
+// P5: the events of three peers need about half of the event loop, and the joins all of it for 30 s.
+func TestJoinsYieldToTheRenewalsOfLatePeers(t *testing.T) {
+	slow.SkipIfShort(t)
+	const serverCount, joinerCount = 4, 600
+	simulateRoom(t, serverCount, func(f *fixture) {
+		var isSlow atomic.Bool
+		sleepIfSlow := func(duration time.Duration) func() {
+			return func() {
+				if isSlow.Load() {
+					time.Sleep(duration)
+				}
+			}
+		}
+		f.Servers[serverA].editOptions = func(options *server.Options) {
+			options.BeforeIteration, options.BeforeJoin = sleepIfSlow(time.Millisecond), sleepIfSlow(50*time.Millisecond)
+		}
+		f.restartServer(serverA, nil)
+		time.Sleep(limits.GracePeriod)
+		var members, updaters []*device
+		for index := range serverCount {
+			members = append(members, f.join(index, fmt.Sprint("member", index)))
+		}
+		f.createRoom()
+		f.join(serverA, "observer")
+		for index := range 30 {
+			updaters = append(updaters, f.startDevice(deviceOptions{server: 1 + index%3, id: fmt.Sprint("updater", index), isListener: true}).waitJoined())
+		}
+		var roomIDs []string
+		for range joinerCount / 10 {
+			f.createRoom()
+			roomIDs = append(roomIDs, f.roomID)
+		}
+		isSlow.Store(true)
+		defer isSlow.Store(false)
+		for _, updater := range updaters {
+			f.runUntilCleanup(func(ctx context.Context) {
+				for revision := 0; ctx.Err() == nil && isSlow.Load(); revision++ {
+					_, _ = updater.Update(ctx, false, fmt.Append(nil, revision)) // It fails only at the end of the test.
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		}
+		var joiners []*device
+		for index := range joinerCount {
+			f.roomID = roomIDs[index%len(roomIDs)]
+			joiners = append(joiners, f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: true}))
+		}
+		f.requireThroughout(30*time.Second, func() error { return verifyMedia(members, members) })
+		if count := joinerCount - countUnjoined(joiners); count < 30 {
+			f.Errorf("%d devices have joined, expected at least 30", count)
+		}
 	})
 }

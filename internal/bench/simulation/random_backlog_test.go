@@ -81,8 +81,8 @@ func (f *fixture) runSlowEventLoopSchedule(random *rand.Rand) {
 	}
 	f.roomID = callRoomID
 
-	// A request of the highest classes waits only for the smallest windows, of 16 requests for each node.
-	urgentTimeout := 2*time.Second + time.Duration(16*len(nodes))*joinDuration
+	// A request of the highest classes waits only for the smallest windows, of 4 requests for each node, and for their growth.
+	urgentTimeout := 2*time.Second + time.Duration(8*len(nodes))*joinDuration
 	actions := []func(){
 		func() {
 			reconnector.host.Crash()

@@ -26,6 +26,7 @@
 - [Reconnections that no fault explains](unplanned-reconnections.md)
 - [Keep-alives waited behind a storm of rejoins](keep-alives-behind-joins.md)
 - [A member's lease fired while its resume waited behind joins](resume-behind-joins.md)
+- [Renewals waited behind a server's own joins and updates](renewals-behind-local-requests.md)
 - [Waiting joiners took the connections of members](waiting-joiners-hold-descriptors.md)
 - [One account's guests used up a node's connections](guests-use-up-the-connections.md)
 - [A starved node at its connection limit evicted members whose resumes it had received](resume-is-evicted-as-idle.md)

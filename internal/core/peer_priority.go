@@ -1,0 +1,59 @@
+package core
+
+import (
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
+
+const (
+	// latePeerWait is the wait of a message within this server from which its peer is late. A key needs a renewal of under 6 s (P5).
+	latePeerWait = 500 * time.Millisecond
+	// latePeerTimeout ends the lateness of a peer of which no further message is applied.
+	latePeerTimeout = 3 * time.Second
+	// maxAcknowledgementDelay bounds the wait that peerPriority causes a leave or a resume.
+	maxAcknowledgementDelay = 500 * time.Millisecond
+)
+
+// peerPriority makes joins and updates yield to the renewals and events of peers, on which the keys of admitted members depend.
+// With n late peers, they get 1 / (1 + n²) of the time, so one peer alone takes at most half. It delays the acknowledgements to the edges,
+// where the requests then wait. See journal/decisions/failures/request-window.md. The zero value is ready.
+type peerPriority struct {
+	// lateAt has, by server name, when each late peer's last message was applied.
+	lateAt map[string]clock.Time
+	// delayedUntil is the clock.Time before which no request is acknowledged. Only it may be read outside an iteration.
+	delayedUntil atomic.Int64
+}
+
+// observeMessage takes a message of the events lane. arrivedAt is zero if it is unknown.
+func (p *peerPriority) observeMessage(serverName string, arrivedAt, now clock.Time) {
+	if arrivedAt == 0 || now.Sub(arrivedAt) < latePeerWait {
+		delete(p.lateAt, serverName)
+		return
+	}
+	if p.lateAt == nil {
+		p.lateAt = map[string]clock.Time{}
+	}
+	p.lateAt[serverName] = now
+}
+
+func (p *peerPriority) expireLatePeers(now clock.Time) {
+	maps.DeleteFunc(p.lateAt, func(_ string, lateAt clock.Time) bool { return now.Sub(lateAt) >= latePeerTimeout })
+}
+
+// chargeRequest follows a join or an update whose iteration began at startedAt.
+func (p *peerPriority) chargeRequest(startedAt clock.Time, timeSource clock.Clock) {
+	if count := len(p.lateAt); count > 0 {
+		now := timeSource.Now()
+		// The request's own time is no part of an earlier delay.
+		duration := now.Sub(startedAt)
+		delayedUntil := max(clock.Time(p.delayedUntil.Load()), startedAt).Add(duration * time.Duration(1+count*count))
+		p.delayedUntil.Store(int64(min(delayedUntil, now.Add(maxAcknowledgementDelay))))
+	}
+}
+
+func (p *peerPriority) isDelaying(now clock.Time) bool {
+	return now < clock.Time(p.delayedUntil.Load())
+}
