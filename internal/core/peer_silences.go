@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/loopstate"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -51,8 +52,7 @@ func (w *silenceWriter) advanceSilences(e *Engine) {
 		if isExpected := p.GetSharedRoomCount() > 0; isExpected || len(e.rooms.Loads)+e.rooms.Deferred.Count() == 0 {
 			e.outages.SetExpected(p.Name, isExpected && e.options.Directory.IsActive(p.Name), e.loop.Now)
 		}
-		roundTrip, hasWaitingEvents := federation.GetEventDelays(e.ensurePeer(p.Name).link)
-		p.UpdateCutOff(e.outages, roundTrip, hasWaitingEvents, e.loop.Now)
+		p.UpdateCutOff(e.outages, replication.LinkSample(federation.GetEventProgress(e.ensurePeer(p.Name).link)), e.loop.Now)
 	}
 	if e.loop.Pipeline.GetSyncDuration(e.loop.Now) >= silenceResolution {
 		// On a slow disk these writes would delay every renewal. The stored value expires meanwhile.

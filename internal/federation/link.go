@@ -65,20 +65,30 @@ type FlowController interface {
 	GetRestrictionBacklog() (writtenAt clock.Time)
 }
 
-// GetEventDelays returns the latest round trip of link, and whether the Handler has yet to finish a message of LaneEvents. It
-// returns zero values for nil, and for a Link without a handshake.
-func GetEventDelays(link Link) (roundTrip time.Duration, hasWaitingEvents bool) {
+// EventProgress describes the inbound LaneEvents of a link.
+type EventProgress struct {
+	// RoundTrip is the link's latest.
+	RoundTrip time.Duration
+	// ConsumedCost grows with each message that the Handler finishes.
+	ConsumedCost int64
+	// IsWaiting is set while a message is arriving, or waits for the Handler.
+	IsWaiting bool
+}
+
+// GetEventProgress returns the zero value for nil, and for a Link without a handshake.
+func GetEventProgress(link Link) (progress EventProgress) {
 	s, isSession := link.(*session)
 	if !isSession {
-		return 0, false
+		return progress
 	}
 	lane := &s.inbound[LaneEvents]
 	lane.mutex.Lock()
-	hasWaitingEvents = len(lane.messages) > 0
+	progress.ConsumedCost, progress.IsWaiting = lane.consumedCost.Load(), len(lane.messages) > 0 || lane.hasBegun.Load()
 	lane.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.window.roundTrip, hasWaitingEvents
+	progress.RoundTrip = s.window.roundTrip
+	return progress
 }
 
 // GetProtocolVersion returns the LinkHello.protocol_version of the peer of link. A Link without a handshake has that of this release.

@@ -17,9 +17,9 @@ var errClosedByPeer = errors.New("closed by the peer")
 // inboundLane passes the messages of one lane from the reader to that lane's goroutine. The peer's
 // credit bounds it, so the reader never waits for a Handler.
 type inboundLane struct {
-	// The reader owns these. While hasBegun is set, partial.Payload grows to its capacity.
+	// Only the reader changes these. While hasBegun is set, partial.Payload grows to its capacity.
 	partial   Message
-	hasBegun  bool
+	hasBegun  atomic.Bool
 	begunCost int64
 	// readable has capacity 1. It is nil until the lane's goroutine starts.
 	readable chan struct{}
@@ -110,7 +110,7 @@ func (s *session) hasQueuedMessage() bool {
 // Send, so time in the peer's queue counts as age.
 func (s *session) beginMessage(c *connection, fields [4]int64, batchDating clock.Dating) error {
 	laneIndex, size, age, chunkSize := fields[0], fields[1], fields[2], fields[3]
-	if laneIndex >= int64(laneCount) || s.inbound[laneIndex].hasBegun || Lane(laneIndex) == LaneRestrictions && s.restrictionSource != LaneRestrictions {
+	if laneIndex >= int64(laneCount) || s.inbound[laneIndex].hasBegun.Load() || Lane(laneIndex) == LaneRestrictions && s.restrictionSource != LaneRestrictions {
 		return fmt.Errorf("%w: a message cannot begin on lane %d", errProtocol, laneIndex)
 	}
 	if size > MaxMessageSize {
@@ -125,13 +125,13 @@ func (s *session) beginMessage(c *connection, fields [4]int64, batchDating clock
 		Payload: make([]byte, 0, size),
 		Dating:  clock.Dating{WrittenAt: batchDating.ConvertTime(queuedAt), PeerSentAt: queuedAt},
 	}
-	lane.hasBegun = true
+	lane.hasBegun.Store(true)
 	lane.begunCost += computeCost(int(size))
 	return s.readChunk(c, laneIndex, chunkSize)
 }
 
 func (s *session) readChunk(c *connection, laneIndex, chunkSize int64) error {
-	if laneIndex >= int64(laneCount) || !s.inbound[laneIndex].hasBegun {
+	if laneIndex >= int64(laneCount) || !s.inbound[laneIndex].hasBegun.Load() {
 		return fmt.Errorf("%w: no message has begun on lane %d", errProtocol, laneIndex)
 	}
 	lane := &s.inbound[laneIndex]
@@ -151,7 +151,8 @@ func (s *session) readChunk(c *connection, laneIndex, chunkSize int64) error {
 	lane.mutex.Lock()
 	lane.messages = append(lane.messages, lane.partial)
 	lane.mutex.Unlock()
-	lane.partial, lane.hasBegun = Message{}, false
+	lane.partial = Message{}
+	lane.hasBegun.Store(false)
 	if s.wakeLane(Lane(laneIndex)); Lane(laneIndex) == s.restrictionSource {
 		s.wakeLane(LaneRestrictions)
 	}

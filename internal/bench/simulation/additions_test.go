@@ -169,11 +169,13 @@ func TestJoinerAgreesWithItsServerOnAnUnreachablePeer(t *testing.T) {
 	faults := map[string]func(*fixture){
 		"cut": func(f *fixture) { f.cutServer(serverB) },
 		"slow link": func(f *fixture) {
-			// The delay rises in steps, so that the link stays up and its renewals go on.
-			for latency := time.Second; latency <= 6*time.Second; latency += time.Second {
-				f.degradeLinks(serverB, memnet.Conditions{Latency: latency})
-				time.Sleep(limits.ConvergenceTimeout)
-			}
+			// The renewals on a new link are dated a whole round trip early.
+			f.cutServer(serverB)
+			time.Sleep(limits.LinkTimeout + time.Second)
+			f.degradeLinks(serverB, memnet.Conditions{Latency: 1400 * time.Millisecond})
+			f.Network.HealAll()
+			time.Sleep(limits.ConvergenceTimeout + limits.RosterFreshness)
+			f.degradeLinks(serverB, memnet.Conditions{Latency: 3 * time.Second})
 		},
 		"hung disk": func(f *fixture) {
 			f.Servers[serverB].SetSyncDelay(40 * time.Second)
@@ -195,6 +197,44 @@ func TestJoinerAgreesWithItsServerOnAnUnreachablePeer(t *testing.T) {
 					f.Errorf("the joiner has %v and a new stream has %v, expected device b in both", listed, watched)
 				}
 				f.Servers[serverB].SetSyncDelay(0)
+			})
+		})
+	}
+}
+
+// P3: the leaves wait behind the updates of another call.
+func TestJoinerBehindAThinLinkGetsNoLeaver(t *testing.T) {
+	for _, bytesPerSecond := range []int{4000, 8000, 16000} {
+		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				log := &additionLog{fixture: f, leftAt: map[string]time.Time{}}
+				f.join(serverA, "a")
+				var updaters []*device
+				for index := range 100 {
+					updaters = append(updaters, f.startDevice(deviceOptions{server: serverB, id: fmt.Sprint("updater", index), isListener: true}).waitJoined())
+				}
+				f.createRoom()
+				a, witness := f.join(serverA, "resident"), f.startDevice(deviceOptions{server: serverB, id: "witness", onChange: log.recordRemoval}).waitJoined()
+				var leavers []*device
+				for index := range 8 {
+					leavers = append(leavers, f.startDevice(deviceOptions{server: serverB, id: fmt.Sprint("leaver", index), isListener: true}).waitJoined())
+				}
+				time.Sleep(time.Second)
+				f.degradeLinks(serverB, memnet.Conditions{Latency: 20 * time.Millisecond, BytesPerSecond: bytesPerSecond})
+				for index := range 32 {
+					for _, updater := range updaters {
+						f.runUntilCleanup(func(ctx context.Context) {
+							_, _ = updater.Update(ctx, false, fmt.Appendf(nil, "%0*d", limits.MaxApplicationDataSize, index))
+						}) // A later one may replace it.
+					}
+					time.Sleep(500 * time.Millisecond)
+					if index%4 == 0 {
+						f.runUntilCleanup(func(ctx context.Context) { _, _ = leavers[index/4].Leave(ctx) }) // The receipt waits for the mirror.
+					}
+					log.startReader(deviceOptions{id: fmt.Sprint("joiner", index), isListener: true})
+				}
+				f.degradeLinks(serverB, memnet.Conditions{Latency: 20 * time.Millisecond})
+				f.waitUntil(limits.ConvergenceTimeout, func() error { return verifyMedia([]*device{witness}, []*device{a}) })
 			})
 		})
 	}

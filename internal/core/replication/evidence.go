@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/roomsync"
@@ -11,13 +12,40 @@ import (
 // A reader gains a member only on recent evidence that it has not left, which is checked at the write (P3). This file dates
 // that evidence. See journal/decisions/failures/addition-age.md.
 
-// UpdateCutOff decides, at each tick, whether a timely renewal of p is still to be expected. roundTrip and hasWaitingEvents describe its
-// link. A peer whose renewals are only late is not cut off, since its leaves are on their way.
-func (p *Peer) UpdateCutOff(outages *roomsync.Outages, roundTrip time.Duration, hasWaitingEvents bool, now clock.Time) {
-	// Each commit of a peer is followed by a renewal. So one that sends none has none, even with a link: it is starting, or its disk hangs.
-	isSilent := !hasWaitingEvents && now.Sub(p.heardAt) > limits.MaxAdditionAge &&
-		(now.Sub(outages.GetEndTime()) >= roomsync.AnswerTimeout || !p.isLinked && outages.IsSilent(p.Name, false, now))
-	p.isCutOff = isSilent || roundTrip > outageThreshold
+// LinkSample is the state of a peer's link at one tick. It is zero without a link.
+type LinkSample struct {
+	RoundTrip time.Duration
+	// ConsumedCost grows with each message on the events lane. IsWaiting is set while one has begun to arrive and is not applied.
+	ConsumedCost int64
+	IsWaiting    bool
+}
+
+// linkActivity is what UpdateCutOff has observed of the present link.
+type linkActivity struct {
+	// minRoundTrip is that of the path. A later one may include a queue, in which leaves are on their way.
+	minRoundTrip time.Duration
+	consumedCost int64
+	// receivedAt is the last tick at which a message was waiting or had been consumed.
+	receivedAt clock.Time
+}
+
+// UpdateCutOff decides, at each tick, whether a timely renewal of p is still to be expected. A peer whose renewals are only late is not cut off.
+func (p *Peer) UpdateCutOff(outages *roomsync.Outages, sample LinkSample, now clock.Time) {
+	link := &p.activity
+	if sample.RoundTrip > 0 {
+		link.minRoundTrip = min(cmp.Or(link.minRoundTrip, sample.RoundTrip), sample.RoundTrip)
+	}
+	if sample.IsWaiting || sample.ConsumedCost > link.consumedCost {
+		link.consumedCost, link.receivedAt = sample.ConsumedCost, now
+	}
+	// Each commit of a peer ends with a renewal, so one that sends none has no commit. Until the first on a link, the peer may be
+	// in a crash loop, and its other messages promise none.
+	heardAt := p.heardAt
+	if sample.IsWaiting || p.isLinked && p.heardAt >= p.linkedAt {
+		heardAt = max(heardAt, link.receivedAt)
+	}
+	hasListened := now.Sub(outages.GetEndTime()) >= roomsync.AnswerTimeout || !p.isLinked && outages.IsSilent(p.Name, false, now)
+	p.isCutOff = hasListened && now.Sub(heardAt) > limits.MaxAdditionAge || link.minRoundTrip > outageThreshold
 }
 
 // GetEvidenceTime returns the time up to which the room has every leave of o. With acceptsCutOff, the present state counts as

@@ -45,6 +45,7 @@ type Peer struct {
 	isOverloaded bool
 	// isCutOff is the last result of UpdateCutOff, and publishedIsCutOff the one that the edges have.
 	isCutOff, publishedIsCutOff bool
+	activity                    linkActivity
 
 	isLinked bool
 	linkedAt clock.Time
@@ -141,6 +142,7 @@ func (m *Machine) chargeWork(p *Peer, eventCount int) {
 func (m *Machine) HandleLinkUp(p *Peer) {
 	p.isLinked, p.linkedAt, p.renewalSentAt, p.signedRenewalSentAt = true, m.now, 0, 0
 	p.linkEpoch++
+	p.activity = linkActivity{}
 	p.PreviousLinkServedAt = p.ServedAt
 	// A peer renews only while it shares a loaded room. Without an entry, an old renewal would make its other calls seem expired.
 	if p.HasEntries() {

@@ -22,9 +22,18 @@ The date existed already: the last first-hand renewal that covered the room, whi
 P3 also requires that a reader agrees with its server within 10 s, and the server shows a cut-off peer's members for 35 s. So the evidence is waived for a peer that is cut off, after the reader has waited for a new link.
 A reader that begins after a heal meets that link. One that began earlier [can still miss it](../../../test/known-issues/leaver-listed-after-a-heal), and so can an API read at a round trip of over about 250 ms.
 
-The first definition gave each new link 2 s before its peer counted as cut off. A crash loop then never did, and a device lacked a member for over 10 s (seed 16 of `TestCrashLoopSchedules`). Only renewals count now.
+The first definition gave each new link 2 s before its peer counted as cut off. A crash loop then never did, and a device lacked a member for over 10 s (seed 16 of `TestCrashLoopSchedules`). Now only a renewal counts, until a link has carried one.
+
+The second took the link's latest round trip, and asked whether a message was waiting at that tick. A burst of updates on a link of 4 to 8 KB/s defeated both: its queue raised the round trip to 20 s, and the lane was idle between two
+messages. Joiners added leavers up to 19 s late (`TestJoinerBehindAThinLinkGetsNoLeaver`). The window's base round trip failed too, since its probe waits behind events. A link now has its least round trip, and any event ends its silence.
+So a link whose path later slows to over 4 s each way is taken for a backlog, and its members stay held.
 
 A peer whose renewals are late is not cut off. Its members stay held for as long as that lasts: a joiner then lacks live members, whose keys it could not get anyway, and gains no leaver.
+
+## Checks
+
+`TestAdditionAgeSchedules` delays a server's replication, disks and devices, with and without the loss of its leader. Without the ages in frames, 5 of its 16 seeds fail, and so do 5 without the API's check. The 200 seeds from 4500100 passed.
+The checker no longer excuses a device's addition because its server showed the member, except within a path's allowance.
 
 ## What stays
 
