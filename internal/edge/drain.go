@@ -15,8 +15,9 @@ const (
 	// minDrainGroupSize is the least number of connections closed in each drainInterval. It gives 2,000 devices a
 	// second, which the other nodes accept without delaying their own.
 	minDrainGroupSize = 40
-	// minShedShare ends a handover within about 3 s at the lowest budget (P8).
-	minShedShare = 0.1
+	// minShedShare in each minShedInterval ends a handover within about 3 s at the lowest budget (P8).
+	minShedShare    = 0.1
+	minShedInterval = 100 * time.Millisecond
 	// noticeablePace is well below the pace at which joins are shed.
 	noticeablePace = 100 * time.Millisecond
 )
@@ -38,12 +39,12 @@ func (e *Edge) DrainConnections(ctx context.Context, maxDuration time.Duration, 
 	}
 }
 
-// ShedConnections closes the newest connections: as many as the budget could take back within interval, and at least minShedShare of
-// them. Where packets are short, closing all at once loses half the closes, and lowers the budget of every node that shares the link.
+// ShedConnections closes the newest connections: as many as the budget could take back within interval, and at least the share that minShedShare
+// gives. Where packets are short, closing all at once loses half the closes, and lowers the budget of every node that shares the link.
 func (e *Edge) ShedConnections(interval time.Duration, cause error) {
 	sessions := e.listSessions()
 	affordableCount := e.options.Budget.GetStatus().Rate * interval.Seconds() / budget.ResumePacketCount
-	count := int(math.Ceil(max(affordableCount, minShedShare*float64(len(sessions)))))
+	count := int(math.Ceil(max(affordableCount, minShedShare*(interval.Seconds()/minShedInterval.Seconds())*float64(len(sessions)))))
 	for _, open := range sessions[max(len(sessions)-count, 0):] {
 		open.closeConnection(cause)
 	}

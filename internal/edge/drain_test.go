@@ -22,3 +22,14 @@ func TestShedConnectionsClosesTheNewestWithinTheBudget(t *testing.T) {
 		})
 	}
 }
+
+func TestShedConnectionsClosesAGreaterShareAfterALongerInterval(t *testing.T) {
+	runCall(t, 200, func(c *testCall) {
+		c.addDevices("a", 200, false)
+		e := c.servers["a"].edge
+		e.ShedConnections(500*time.Millisecond, errors.New("starved"))
+		if count, _ := e.GetLoad(); count != 100 {
+			c.Errorf("%d of 200 connections remain, expected 100", count)
+		}
+	})
+}

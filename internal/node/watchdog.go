@@ -32,6 +32,12 @@ func (w *watchdog) getRoundDuration() time.Duration {
 	return time.Duration(w.intervalCount.Load()) * watchdogInterval
 }
 
+// IsInDiskWait reports whether Run is blocked, and has been for less than maxDuration.
+func (n *Node) IsInDiskWait(maxDuration time.Duration) bool {
+	duration := n.watchdog.getRoundDuration()
+	return duration >= diskNoticeDelay && duration < maxDuration
+}
+
 // runWatchdog returns when Run ends.
 func (n *Node) runWatchdog() {
 	for n.options.Clock.Sleep(n.ctx, watchdogInterval) == nil {

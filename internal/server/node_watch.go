@@ -80,7 +80,7 @@ func (s *server) watchNode(ctx context.Context, local member) {
 	connectedAt, linkedAt, term := s.Clock.Now(), s.Clock.Now(), uint64(0)
 	stalls := stallDetector{stalledAt: s.Clock.Now().Add(-stallMemory)}
 	var endedRunDuration time.Duration
-	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
+	for polledAt := s.Clock.Now(); s.Clock.Sleep(ctx, nodePollInterval) == nil; polledAt = s.Clock.Now() {
 		now, status, probeWait := s.Clock.Now(), local.GetStatus(), s.nodes.probes.pollLongestWait()
 		current, runErr := s.peekRun()
 		var progressCount uint64
@@ -106,8 +106,11 @@ func (s *server) watchNode(ctx context.Context, local member) {
 		}
 		s.nodes.endLinksThroughLostNodes(status)
 		if !status.IsCutOff {
-			connectedAt = now
 			s.nodes.majority.recordContact(now)
+		}
+		// The leader does not hear a node that waits for its disk, but the edge needs no disk.
+		if voter := s.nodes.current.Load(); !status.IsCutOff || voter != nil && voter.IsInDiskWait(repeatedStallTimeout) && s.edge.HasLink() {
+			connectedAt = now
 		}
 		if !s.isUnlinked(status) || status.Term != term {
 			linkedAt, term = now, status.Term
@@ -118,7 +121,8 @@ func (s *server) watchNode(ctx context.Context, local member) {
 		case now.Sub(linkedAt) >= unlinkedTimeout:
 			s.edge.ShedConnections(nodePollInterval, errUnlinked)
 		case isEvacuating || status.HasHealthyLeader && endedRunDuration >= cutOffTimeout:
-			s.edge.ShedConnections(nodePollInterval, errStalled)
+			// A starved node polls rarely.
+			s.edge.ShedConnections(min(now.Sub(polledAt), maxWaitWeight), errStalled)
 		}
 		// The requests and roster streams of a run that cannot stop would neither be answered nor fail.
 		if !s.hasEndedRun() {

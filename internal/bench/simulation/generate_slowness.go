@@ -90,6 +90,10 @@ func (g *generator) drawStarvation() (slowness Slowness) {
 func (g *generator) addStorm(s *scenario.Scenario, fault *SlowFault) {
 	// The joins that the edges' least windows let through can be shed no more, and must complete in time.
 	fault.Slowness = Slowness{JoinDuration: g.drawMilliseconds(40, 250) / time.Duration(s.Servers.GetNodeCount(fault.Server)), SyncDuration: min(fault.SyncDuration, 300*time.Millisecond), ReadDuration: fault.ReadDuration / 4}
+	// No slow server could restore or resume that many devices within the allowance of a start.
+	s.Faults = slices.DeleteFunc(s.Faults, func(other scenario.Fault) bool {
+		return other.Node == "" && other.EndsProcess() && slices.Contains(other.Servers, fault.Server)
+	})
 	s.CallGroups = append(s.CallGroups, scenario.CallGroup{
 		Name: "storm", Count: stormSize / 2, Devices: scenario.Distribution{Min: 2, Max: 2, Mean: 2}, Servers: []int{fault.Server},
 		ServersPerCall: scenario.Distribution{Min: 1, Max: 1}, DevicesPerUser: 1, SenderFraction: 1, FramesPerSecond: 0.5, RoomVersion: 4,

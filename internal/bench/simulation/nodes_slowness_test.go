@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -156,6 +157,21 @@ func TestShedJoinerGoesToAnotherNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFollowerWithASlowFsyncKeepsItsDevices(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		var joinCount atomic.Int32
+		resident := f.startDevice(deviceOptions{nodeIndex: 1, id: "resident", onJoinSent: func() { joinCount.Add(1) }}).waitJoined()
+		members := append(slices.Clone(f.devices), resident)
+		f.waitUntil(2*time.Second, verifyDevices(members...))
+		defer f.nodes[1].BeginDiskFault(DiskFault{SyncDelay: 2500 * time.Millisecond})()
+		f.startSteadyWrites()
+		f.requireMediaDuringRotations(30*time.Second, members...)
+		if count := joinCount.Load(); count != 1 {
+			f.Errorf("the device has sent %d Joins, expected no resume", count)
+		}
+	})
 }
 
 func TestLeaderMovesNoDeviceWhileAFollowersFsyncIsSlow(t *testing.T) {
