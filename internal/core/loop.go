@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/panics"
-	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 )
 
@@ -60,9 +59,6 @@ func (e *Engine) startLoop() {
 // runLoop is the only goroutine that runs iterations. It ends when the engine has stopped.
 func (e *Engine) runLoop() {
 	defer close(e.stopped)
-	// The other threads wait for the loop's results, so it must not wait for them; see journal/decisions/speed/loop-priority.md.
-	var boost cpu.Boost
-	defer boost.Stop()
 	var timeSlice peerTimeSlice
 	for e.loop.Err == nil {
 		var next *task
@@ -75,7 +71,6 @@ func (e *Engine) runLoop() {
 		e.runTask(next)
 		duration := time.Since(startedAt)
 		e.options.Metrics.laneDurations[next.lane].Add(int64(duration))
-		boost.RecordWork(startedAt, duration)
 		timeSlice.recordTask(next.lane, duration, len(e.lanes[peerLane]) > 0)
 	}
 }

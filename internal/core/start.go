@@ -24,7 +24,7 @@ const (
 	// maxLoadGroupSize is the rooms that share a task. While devices reconnect, each task costs a pass of the scheduler.
 	maxLoadGroupSize = 128
 	// maxIdleAdoptionCount bounds the rooms that the idle time adds to one batch, since its finalisation and its release delay every join.
-	maxIdleAdoptionCount = 128
+	maxIdleAdoptionCount = 512
 	// urgentLeaseAge is the age of a lease from which its room is adopted at once, since a lease fires only in an adopted room.
 	urgentLeaseAge = limits.MaxSilence / 2
 	// urgencyCheckInterval adopts such a room before that lease is due (P2).

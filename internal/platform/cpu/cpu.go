@@ -1,4 +1,4 @@
-// Package cpu reports how much CPU time the process has used, and how much it may use. It also raises the priority of a goroutine.
+// Package cpu reports how much CPU time the process has used, and how much it may use.
 package cpu
 
 import (

@@ -37,6 +37,7 @@
 | [large-server-leads](large-server-leads.md) | Three leads from runs on one machine |
 | [node-loss-detection](node-loss-detection.md) | How a device learns that its node is lost |
 | [takeover](takeover.md) | A takeover that costs what changed |
+| [prepared-rooms](prepared-rooms.md) | Followers prepare the adoption, and local rooms wait |
 | [locally-dropped-packets](locally-dropped-packets.md) | The budget did not see the packets that its own host dropped |
 | [stalled-uplink](stalled-uplink.md) | Key requests hid a stalled uplink |
 | [forwarding-under-a-backlog](forwarding-under-a-backlog.md) | A backlog that asked for its own growth |

@@ -1,5 +1,7 @@
 # A takeover that costs what changed
 
+[Prepared rooms](prepared-rooms.md) have since replaced parts of this design, and of what it lists as not built.
+
 ## Problem
 
 A new leader loaded every room, sent every roster to every edge, and decided a resume for every session before its first confirmation.

@@ -20,7 +20,7 @@
 | [packet-budget-causes](packet-budget-causes.md) | The packet budget throttled for causes that it cannot relieve |
 | [return-of-a-large-server](return-of-a-large-server.md) | After a restart or an outage, the budget follows the returning devices |
 | [where-the-time-goes](where-the-time-goes.md) | The phases of a join in `peak`, beside their limit |
-| [loop-priority](loop-priority.md) | A busy event loop outranks the other threads |
+| [loop-priority](loop-priority.md) | A higher priority for the busy event loop, and why it was deleted |
 | [runs-on-many-machines](runs-on-many-machines.md) | Runs of the large server and large calls on many machines |
 | [cost-of-the-invariants](cost-of-the-invariants.md) | What the new invariants cost in the storms |
 | [server-cost](server-cost.md) | Shared ticks, fewer wake-ups, and what remains of `peak`'s CPU time and memory |
