@@ -3,6 +3,8 @@
 One goroutine decides every join, so its time for a join bounds a server's rate. The target is 12,000 joins a second on open connections, or 83 µs each.
 Release 0.3 reached 3,900, and no benchmark showed that its fixes had cost a quarter of that.
 
+[A later pass](rejoin-rate.md) covers rejoins, and load that is offered at once.
+
 `BenchmarkJoinRate` in `test/` now times 14,000 joins on open TLS connections of a real server. `BenchmarkFirstJoins` in `internal/core` reports the loop's CPU time alone.
 
 ## What each change gained

@@ -20,3 +20,74 @@ When a server of 47,000 devices regains its uplink, each device resumes, learns 
 | A fired lease read its entry from the store, and so split the batch, for control parents that the roster has | It takes those of the roster |
 | A room without requests was unloaded as soon as its last lease had fired, and loaded on the loop for the rejoin | A fired lease counts as a use |
 | Without an idle core, the loop computed most signatures itself | The commit's goroutine computes them before it asks for the next batch |
+| Returning peers asked for the leaves and rejoins of every shared room. The scans of the store took 70 of the loop's 248 µs | A room with other servers keeps its own call events of the last minute in memory, up to 96 MiB in all |
+| The loop was idle for 45% of a burst. A trace showed the edge's goroutine waiting for a core between two tasks of 16 joins | A batch keeps three tasks queued, and each continues where the last has stopped |
+| A hang-up looked up its tombstone, which in a large room reads the store | A live membership has none |
+
+## What each change gained
+
+Every run shared a machine with a load average of 30 to 50, on which equal runs differ by up to 25%.
+
+`BenchmarkRejoins` with 30,000 devices on three cores, two rounds in turns. Each row omits one change. The figures are for one device's resume and rejoin.
+
+| Build | Loop, µs | Wall time, µs | Allocated, KB |
+| --- | --- | --- | --- |
+| All changes | 90, 88 | 131, 130 | 20, 21 |
+| No pins at the expiry | 80, 88 | 141, 149 | 29, 28 |
+| Neither those, nor the prefetch of resumes | 102, 103 | 143, 145 | 27, 27 |
+| The block cache keeps its size | 94, 91 | 167, 145 | 135, 84 |
+| A rejoin rechecks its room, of five members | 117, 90 | 169, 122 | 21, 21 |
+| The commit's goroutine does not sign | 82, 97 | 120, 141 | 20, 20 |
+| No decoded rows | 89, 92 | 123, 130 | 23, 23 |
+
+The last three are within the noise here. The recheck was 61 of the loop's 310 µs in a profile of `city-cut`'s load on separate machines, which has calls of 2,000.
+The pins shorten no task of the loop, and move reads off the other cores. The row without them is also the cost after a failover during the outage.
+
+With 47,000 devices, in single runs, the loop went from 171 to between 94 and 103 µs for a rejoin, and from 82 to between 56 and 58 for an expiry. A rejoin allocated 86 KB, and then 23.
+
+| Change, with real processes on 11 cores | Before | After |
+| --- | --- | --- |
+| Recent events in memory, with the edges' new window: the loop's µs for a rejoin, in single profiles | 195 | 143 |
+| Queued tasks: first joins a second on one node, in turns. Tests ran on three of the cores during all but the last | 7,134, 7,426, 7,187 | 8,883, 8,487, 10,251 |
+
+## Beside release 0.4
+
+`BenchmarkJoinRate`, in turns, with the generator and every server on the same eight cores. `ROLLCALL_TEST_EXECUTABLE` selects the build. This one also has the edges' window.
+
+| Case | Release 0.4 | This build |
+| --- | --- | --- |
+| First joins a second, one node | 7,105, 9,022, 8,402 | 11,610, 8,685, 9,155 |
+| The same with three nodes and mirrors | 5,799, 6,010, 6,329 | 6,972, 5,969, 6,227 |
+
+First joins have gained little, or nothing beyond the noise.
+
+## What stands in the way
+
+**Neither 12,000 joins a second nor 25 µs for a rejoin was reached.** On this machine the loop needs 68 µs for a first join, 50 for an expiry, and 143 for a resume with its rejoin and the peers' summaries.
+
+| Part of those 143 µs | µs |
+| --- | --- |
+| Three decisions: the resume's, and the rejoin's before and after the room's bootstrap | 42 |
+| Building, storing and applying the entry and its records | 33 |
+| Summaries and renewals of peers, and the pushes and answers to them | 28 |
+| Publishing the roster, the own renewal, and the rest of the finalisation | 24 |
+| Reading the requests, and the rest | 16 |
+
+No leaf of that profile has over 5%, and most are first accesses to a room's objects. Only several loops would divide it, and they were not built: memberships, leases, limits, the batch and the renewals' order span rooms.
+
+The leader's process needs 0.9 ms for a rejoin on an open connection. Of 1.15 ms in an earlier profile, garbage collection was 0.2, devices' sockets 0.22, and flushes and compactions 0.13.
+It allocates 104 KB for each, mostly copies of Raft entries and mirror records: Pebble's writer enlarges its buffers for those values in each table.
+
+| Considered, and not built | Why |
+| --- | --- |
+| Postponing compactions during a burst | Each further table in level 0 slows the scans that remain on the loop |
+| Separate tables for Raft entries | By Pebble's source they would stay in level 0 until 500 files force a compaction after each flush |
+| Answering an expired resume without its removals, since the rejoin checks them | About 15 µs, but a removed device would first be told to rejoin |
+| One decision for a join of a current room | About 7 µs, for a second path through the admission |
+| Converting the rows of release 0.2 once | A row names no room, so that needs a scan of all events, a marker, and a wait of rejoins for both, also after each replay. The check now uses the decoded row outside the loop, and reads nothing for other rows |
+
+## Wrong guesses
+
+- I expected the reads to be the rejoins'. Nearly all of the loop's were the resumes', which no benchmark had.
+- [The first pass](join-rate.md#a-wrong-guess-the-block-cache) had found that the block cache's size does not matter. It does once memtables wait for their flushes. Pinning rows at the expiry first raised a rejoin's allocations to 225 KB.
+- That pass also found the loop busy for 80 to 90% of a burst. With the load offered at once it was 55%.
