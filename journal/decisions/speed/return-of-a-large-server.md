@@ -83,7 +83,20 @@ Its rooms are now encoded once, and all three stages use every thread. The messa
 | Links during the load, as in a failover | Built, and reverted. With 20,000 devices in one process, the mirrors had answered 0.03 to 0.1 s after the load instead of 0.25 to 0.5 s. But the edges' resumes reach the core in that idle time, so 12,000 to 16,000 were absent at readiness instead of 500 to 6,000, and the last had resumed after 4.3 to 4.8 s instead of 3.9 to 4.3 |
 | Serving each room once its own peers have answered | The verdict on the log, and the first renewal, concern all rooms. The server now logs which peers a timed-out catch-up was waiting for |
 
+## On one machine
+
+`BenchmarkReturnFromRestart` and `BenchmarkReturnFromOutage` in `test` run a server of three nodes, three peers and Go SDKs in calls of four, all on three cores. The outage drops packets for 40 s.
+The builds took turns. The later one has the other changes of those hours too, and the generator used about half of the CPU time.
+
+| Case | Last roster, s: fcfc1a2c | Later | Server CPU time for each device, ms: fcfc1a2c | Later |
+| --- | --- | --- | --- | --- |
+| Restart, 4,000 devices | 6.0, 7.3, 5.8 | 4.3, 3.3, 4.4 | 2.5, 3.1, 2.4 | 1.8, 1.3, 1.8 |
+| Outage, 2,500 devices | 4.6, 5.4 | 3.3, 3.6 | 2.8, 3.3 | 2.1, 2.3 |
+
 ## What stays open
+
+K95, late rosters after a start from old disks, did not show in 14 simulated variants of a rolled-back bare majority with a silent device. Its third node started 0 to 20 s later or never, and rosters came after at most 9.3 s.
+The run with a quarantine that found it was not repeated.
 
 On a host that carries about one packet a second for each device, the dials that late heartbeats cause [sustain an overload](../../../test/known-issues/sudden-packet-limit). I tried a floor of a fifth after 4 s of losses.
 With 1,200 simulated devices on three nodes of 500 packets a second, that ended the overload within 40 and 60 s in two runs of three, against none of six without it. Both relapsed when the heartbeats returned a minute later,
