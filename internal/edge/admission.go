@@ -8,7 +8,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/budget"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -57,14 +56,14 @@ type overloadState struct {
 // AdmitJoin implements gateway.Session.
 func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 	e := s.edge
-	cost, isMember, overloadedPeer := baseJoinCost, false, (*server)(nil)
-	if r := e.findRoom(join.RoomId); r != nil {
-		cost, isMember, overloadedPeer = r.estimateJoinCost(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey), join.IsSender)
-	}
 	// A device that lost its connection before the snapshot repeats its Join. It is never shed, because the retry
 	// hint could be longer than its lease (P6).
-	if isMember {
+	if s.repeatsJoin(join) {
 		return nil
+	}
+	cost, overloadedPeer := baseJoinCost, (*server)(nil)
+	if r := e.findRoom(join.RoomId); r != nil {
+		cost, overloadedPeer = r.estimateJoinCost(join.IsSender)
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxJoinDelay)
 	defer cancel()
@@ -80,7 +79,7 @@ func (s *session) AdmitJoin(ctx context.Context, join *pb.Join) error {
 }
 
 // estimateJoinCost returns the packets that a join would add. A device that is due a write anyway adds none.
-func (r *room) estimateJoinCost(id event.MembershipID, isSender bool) (cost int, isMember bool, overloadedPeer *server) {
+func (r *room) estimateJoinCost(isSender bool) (cost int, overloadedPeer *server) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	cost = baseJoinCost
@@ -98,7 +97,7 @@ func (r *room) estimateJoinCost(id event.MembershipID, isSender bool) (cost int,
 			overloadedPeer = remote.server
 		}
 	}
-	return cost, r.byID[id] != nil, overloadedPeer
+	return cost, overloadedPeer
 }
 
 // waitForPeer reports whether a join's slot came before ctx ended.

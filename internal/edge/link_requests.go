@@ -137,7 +137,7 @@ func (l *Link) shedRequests(class requestClass, requestDuration time.Duration, n
 		maxWait = maxRequestWaits[rejoinClass] // A failover's resumes end by themselves, and a retry would wait behind later joins.
 	}
 	l.mutex.Lock()
-	expired := l.queue.removeExpiredRequests(class, now.Add(-maxWait))
+	expired := l.queue.removeExpiredRequests(class, now.Add(-maxWait), now, l.edge.leases.hasLease)
 	l.dequeued.Broadcast()
 	minDelay := coreRetryDelay
 	for higher := range class {
@@ -170,7 +170,7 @@ func (s *session) classifyRequest(link *Link, request *pb.ClientMessage) request
 		return newWorkClass
 	case join.IsResume && link.isSynchronized.Load() && s.hasLostLease(join):
 		return expiredResumeClass
-	case join.IsResume || s.isListed(join):
+	case join.IsResume || s.repeatsJoin(join):
 		return resumeClass
 	case join.IsRejoin && !s.isJoinAdmittedAsNew:
 		return rejoinClass
@@ -184,18 +184,26 @@ func (s *session) hasLostLease(resume *pb.Join) bool {
 		return false
 	}
 	id, _ := computeJoinID(s.device, resume) // The replica has no zero ID.
-	_, isKnown := LeaseReader{&s.edge.leases}.FindKeepAlive(id)
-	return !isKnown
+	return !s.edge.leases.hasLease(id)
 }
 
-// isListed reports whether the roster has the membership of join, whose device then lost its connection before the snapshot.
-func (s *session) isListed(join *pb.Join) bool {
+// repeatsJoin reports whether join names a membership that exists, whose device then lost its connection before the snapshot.
+// After a restart only the lease replica has it.
+func (s *session) repeatsJoin(join *pb.Join) bool {
+	id, isValid := computeJoinID(s.device, join)
+	if !isValid || s.edge.leases.hasLease(id) {
+		return isValid
+	}
 	r := s.edge.findRoom(join.RoomId)
 	if r == nil {
 		return false
 	}
-	id, isValid := computeJoinID(s.device, join)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return isValid && r.byID[id] != nil
+	return r.byID[id] != nil
+}
+
+func (r *leaseReplica) hasLease(id event.MembershipID) bool {
+	_, isKnown := LeaseReader{r}.FindKeepAlive(id)
+	return isKnown
 }

@@ -175,6 +175,35 @@ func TestPipelinedRequestsKeepTheirOrderInABoundedQueue(t *testing.T) {
 	})
 }
 
+// P6: after a restart, a membership whose device has had no snapshot is only in the lease replica.
+func TestRepeatedJoinOfAnUnresumedMemberIsNotShed(t *testing.T) {
+	for _, isLeaseLate := range []bool{false, true} {
+		runCall(t, 0, func(c *testCall) {
+			core := c.connectSlowCore(2*time.Second, 0)
+			for range MinWindowSize {
+				d := c.openDevice()
+				d.send(d.newRequest(1, resumeClass))
+			}
+			member := c.openDevice()
+			join := member.newRequest(1, newWorkClass)
+			if isLeaseLate {
+				member.send(join)
+			}
+			member.server.applyBatch(&pb.CoreBatch{DeviceCount: 1 << 20, AbsentCount: 1 << 20, Leases: &pb.LeaseUpdate{Leases: []*pb.Lease{{MembershipId: member.id[:]}}}})
+			if !isLeaseLate {
+				if err := member.session.AdmitJoin(c.Context(), join.GetJoin()); err != nil {
+					c.Fatalf("AdmitJoin: %v", err)
+				}
+				member.send(join)
+			}
+			time.Sleep(time.Minute)
+			if !slices.ContainsFunc(core.listInputs(), func(input handledInput) bool { return input.GetRequest() == join }) {
+				c.Errorf("with isLeaseLate %t, the core has not got the join: %v", isLeaseLate, member.listRefusals())
+			}
+		})
+	}
+}
+
 // P6: a late move would displace the connection that its device has kept.
 func TestMoveThatWaitsTooLongForTheWindowIsRefused(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {

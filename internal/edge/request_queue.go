@@ -106,11 +106,16 @@ func (q *requestQueue) closeSession(session uint64, now clock.Time) (isDeferred 
 	return len(backlog.requests) > 0
 }
 
-// removeExpiredRequests returns the requests of the backlogs that have waited in a retryable class since before deadline.
-func (q *requestQueue) removeExpiredRequests(class requestClass, deadline clock.Time) (expired []waitingRequest) {
+// removeExpiredRequests returns the requests of the backlogs that have waited in a retryable class since before deadline. A Join
+// whose lease has become known meanwhile moves to resumeClass instead, since a retry hint could outlast that lease (P6).
+func (q *requestQueue) removeExpiredRequests(class requestClass, deadline, now clock.Time, hasLease func(event.MembershipID) bool) (expired []waitingRequest) {
 	for oldest := q.getOldestBacklog(class); oldest != nil && oldest.queuedAt < deadline; oldest = q.getOldestBacklog(class) {
-		expired, oldest.requests = append(expired, oldest.requests...), nil
-		q.updateBacklog(oldest, deadline)
+		isMember := oldest.membershipID != nil && hasLease(*oldest.membershipID)
+		expired = append(expired, oldest.removeRequests(func(request waitingRequest) bool { return !isMember || request.input.GetRequest().GetJoin() == nil })...)
+		for index := range oldest.requests {
+			oldest.requests[index].class = resumeClass
+		}
+		q.updateBacklog(oldest, now)
 	}
 	return expired
 }

@@ -230,7 +230,7 @@ func BenchmarkListenerChange(b *testing.B) {
 				}
 				joiner := c.newDevice("b", false)
 				for b.Loop() {
-					r.estimateJoinCost(joiner.id, false)
+					r.estimateJoinCost(false)
 					home.applyUpdate(&pb.RoomUpdate{Entries: []*pb.RoomEntry{joiner.entry}})
 					r.runRound()
 					home.applyUpdate(&pb.RoomUpdate{Removals: []*pb.RoomRemoval{{MembershipId: joiner.id[:], Removal: &pb.Removal{Reason: hangUp}}}})
