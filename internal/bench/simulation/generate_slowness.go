@@ -72,6 +72,8 @@ func (g *generator) drawSlowness() (slowness Slowness) {
 	if g.IntN(2) == 0 {
 		slowness.PauseDuration = g.drawMilliseconds(20, 350)
 		slowness.RunDuration = time.Duration(float64(slowness.PauseDuration) * (0.5 + 3*g.Float64()))
+		// IterationDuration includes the pauses.
+		slowness.IterationDuration = slowness.IterationDuration * slowness.RunDuration / (slowness.RunDuration + slowness.PauseDuration)
 	}
 	return slowness
 }
@@ -89,11 +91,15 @@ func (g *generator) drawStarvation() (slowness Slowness) {
 // addStorm adds calls of two devices, which all join on the server of fault in its first seconds.
 func (g *generator) addStorm(s *scenario.Scenario, fault *SlowFault) {
 	// The joins that the edges' least windows let through can be shed no more, and must complete in time.
-	fault.Slowness = Slowness{JoinDuration: g.drawMilliseconds(40, 250) / time.Duration(s.Servers.GetNodeCount(fault.Server)), SyncDuration: min(fault.SyncDuration, 300*time.Millisecond), ReadDuration: fault.ReadDuration / 4}
-	// No slow server could restore or resume that many devices within the allowance of a start.
-	s.Faults = slices.DeleteFunc(s.Faults, func(other scenario.Fault) bool {
+	fault.Slowness = Slowness{JoinDuration: g.drawMilliseconds(40, 250) / time.Duration((s.Servers.GetNodeCount(fault.Server)+3)/4), SyncDuration: min(fault.SyncDuration, 300*time.Millisecond), ReadDuration: fault.ReadDuration / 4}
+	// The allowance of a start must cover the resumes of these devices. On a slow server it cannot cover a replay of their joins.
+	isRestart := func(other scenario.Fault) bool {
 		return other.Node == "" && other.EndsProcess() && slices.Contains(other.Servers, fault.Server)
-	})
+	}
+	s.Faults = slices.DeleteFunc(s.Faults, func(other scenario.Fault) bool { return isRestart(other) && losesDisk(other) })
+	if slices.ContainsFunc(s.Faults, isRestart) {
+		fault.JoinDuration = min(fault.JoinDuration, 50*time.Millisecond)
+	}
 	s.CallGroups = append(s.CallGroups, scenario.CallGroup{
 		Name: "storm", Count: stormSize / 2, Devices: scenario.Distribution{Min: 2, Max: 2, Mean: 2}, Servers: []int{fault.Server},
 		ServersPerCall: scenario.Distribution{Min: 1, Max: 1}, DevicesPerUser: 1, SenderFraction: 1, FramesPerSecond: 0.5, RoomVersion: 4,
