@@ -58,8 +58,11 @@ With 47,000 devices, in single runs, the loop went from 171 to between 94 and 10
 | --- | --- | --- |
 | First joins a second, one node | 7,105, 9,022, 8,402 | 11,610, 8,685, 9,155 |
 | The same with three nodes and mirrors | 5,799, 6,010, 6,329 | 6,972, 5,969, 6,227 |
+| Rejoins a second after the outage, three nodes and three peers | 1,981, 2,011 | 2,867, 3,257 |
+| The leader's CPU time for a rejoin, µs | 1,343, 1,318 | 904, 790 |
+| The same for an expiry, which now includes the rejoin's reads | 416, 338 | 445, 371 |
 
-First joins have gained little, or nothing beyond the noise.
+First joins have gained little, or nothing beyond the noise. Rejoins are 1.5 times as fast in only two pairs of runs, whose rate the seven processes on those cores also limit.
 
 ## What stands in the way
 
