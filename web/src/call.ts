@@ -135,7 +135,7 @@ export class Call {
       acceptsMessages: () => this.#events.hasListener("message"),
       handleMessage: (message) => this.#events.emit("message", message),
       handleExpiry: (membership) => {
-        membership.roster.retainMembers(new Set());
+        membership.roster.retainMembers(new Set(), false);
         this.#publishChanges(membership);
       },
     };
