@@ -34,7 +34,7 @@ const (
 func BenchmarkRestore(b *testing.B) {
 	for _, input := range []benchmarkInput{
 		{"devices_in_calls", 1400, (*benchmarkFixture).addSmallCalls},
-		{"past_calls", 600, (*benchmarkFixture).addPastCalls},
+		{"past_calls", 60, (*benchmarkFixture).addPastCalls},
 		{"large_room", 1000, func(f *benchmarkFixture, size int) { f.addRoomMembers(size); f.addCallHistory(4 * size) }},
 	} {
 		for _, size := range []int{input.smallSize, 10 * input.smallSize} {
