@@ -16,7 +16,7 @@ const (
 	maxUnstatedAge = time.Second
 	// maxStatedAge keeps the age of an origin without evidence within its field.
 	maxStatedAge = time.Minute
-	// cutOffWait is how long a device waits for a new link before it gets the members of a server that is cut off.
+	// cutOffWait is how long after its Join a device waits for a new link before it gets the members of a server that is cut off.
 	// P3: the answer to the next keep-alive brings them, and 5 s + limits.KeepAliveInterval < limits.ConvergenceTimeout.
 	cutOffWait = 5 * time.Second
 )
@@ -24,7 +24,7 @@ const (
 // getEvidenceTime returns the time up to which the room has every leave of source, as far as the device of o must know.
 func (o *outbox) getEvidenceTime(source *origin, now clock.Time) clock.Time {
 	r := o.room
-	if source == r.origins[0] || source.server.isCutOff.Load() && now.Sub(o.connectedAt) >= cutOffWait {
+	if source == r.origins[0] || source.server.isCutOff.Load() && now.Sub(o.requestedAt) >= cutOffWait {
 		return max(r.getRosterTime(now), r.origins[0].getConfirmedAt())
 	}
 	return max(source.getConfirmedAt(), clock.Time(source.expiryDates.coveredAt))

@@ -239,3 +239,21 @@ func TestJoinerBehindAThinLinkGetsNoLeaver(t *testing.T) {
 		})
 	}
 }
+
+// P3: the joiner's allowance runs from its request, however long the server needs to answer.
+func TestSlowJoinAgreesWithItsServerOnACutOffPeer(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.waitUntil(5*time.Second, f.verifyCall(a, b))
+		f.cutServer(serverB)
+		time.Sleep(8 * time.Second)
+		f.Servers[serverA].SetSyncDelay(3500 * time.Millisecond)
+		joiner := f.startDevice(deviceOptions{id: "joiner"})
+		time.Sleep(time.Second)
+		f.Servers[serverA].SetSyncDelay(0)
+		time.Sleep(limits.ConvergenceTimeout - time.Second)
+		if listed := joiner.listRoster(); !slices.Contains(listed, b.id) {
+			f.Errorf("the joiner has %v, expected device b too", listed)
+		}
+	})
+}

@@ -28,6 +28,8 @@ The second took the link's latest round trip, and asked whether a message was wa
 messages. Joiners added leavers up to 19 s late (`TestJoinerBehindAThinLinkGetsNoLeaver`). The window's base round trip failed too, since its probe waits behind events. A link now has its least round trip, and any event ends its silence.
 So a link whose path later slows to over 4 s each way is taken for a backlog, and its members stay held.
 
+A device's wait first counted from its attachment. Behind a slow core it then outlasted the 10 s from its request, so it counts from the `Join`.
+
 A peer whose renewals are late is not cut off. Its members stay held for as long as that lasts: a joiner then lacks live members, whose keys it could not get anyway, and gains no leaver.
 
 ## Checks
