@@ -34,15 +34,16 @@ A model reviewer found two faults in the first design: a close dropped a waiting
 
 ## Runs
 
-Each is one run of real processes on a shared machine. A starved node gets SIGSTOP and SIGCONT in turn.
+These are real processes, on one shared machine and run once unless the row says otherwise. A starved node gets SIGSTOP and SIGCONT in turn.
 
 | Load | Result |
 | --- | --- |
-| 15,400 rejoins, leader on 0.4 cores | No violation, with shed rejoins counted as shed joins. Before the window, such runs had 10 and 53 wrongful leaves, and 3 ghosts |
+| 15,400 rejoins, leader on 0.4 cores | No violation in three runs, in which 9,200 to 10,300 rejoins were shed and count as shed joins. The last device was back after 19 to 31 s. Before the window, such runs had 10 and 53 wrongful leaves, and 3 ghosts |
+| 47,000 rejoins on separate machines, with the priority of late peers and other changes | No violation of P5 or P6, where the run before had 6.8 million in all. All were back after 14 s, and about 26,000 joins and rejoins were shed. It had 87 receipts without a mirror, and 212 disagreeing rosters during the cut |
 | 12,000 joins in 6 s, leader on 0.15 cores, which takes about 350 a second | Running calls kept every frame and member, and the longest lockout was 1.8 s. All had joined after 35 s. The leader had at most 269 MiB |
 | 7,000 devices that update without a pause, voters on one core each, before the limit on batches | 4,000 updates a second, and running calls kept every frame and member. A node had at most 714 MiB, and the leader's live heap was 170 MB |
 | 4,000 such devices, leader on 0.15 cores, without the limit on batches | 555 devices dialled again because their keep-alives had no answer |
-| The same with it, four runs | None did. In the run that logged them, commits took at most 1.0 s. The run with a profile and heap dumps had six commits of 2 to 4 s, which were not traced |
+| The same with it, five runs | None did. In the run that logged them, commits took at most 1.0 s. The run with a profile and heap dumps had six commits of 2 to 4 s, which were not traced |
 
 In the starved runs a moderator's request took up to 10 s. Its errors were those of a node that answered no health check, so the likely cause is the packet budget's queue for API connections.
 
