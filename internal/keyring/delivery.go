@@ -113,10 +113,11 @@ func (r *Ring) isPendingDelivered() bool {
 	return true
 }
 
-// isPendingOwed reports whether distributeKeys is about to send the pending generation to an origin with holders of current.
+// isPendingOwed reports whether the pending generation has yet to be sent to an origin with holders of current. A stale origin counts
+// only if it is the own one, whose confirmation a restarted server may hold back.
 func (r *roster) isPendingOwed(current *generation, now clock.Time) bool {
 	for index := range r.origins {
-		if target := &r.origins[index]; target.owed != owedNone && target.isFresh(now) && target.holderCounts[current.generationSlot] > 0 {
+		if target := &r.origins[index]; target.owed != owedNone && (target.isFresh(now) || target == r.getOwnOrigin()) && target.holderCounts[current.generationSlot] > 0 {
 			return true
 		}
 	}

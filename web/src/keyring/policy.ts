@@ -65,9 +65,14 @@ export function getSwitchTime(state: SenderState, now: number): number {
   );
 }
 
-/** Returns whether the pending generation is about to be sent to an origin with holders of the current one. */
-function isPendingOwed({ current }: SenderState, now: number): boolean {
-  return [...(current?.holdersByOrigin.keys() ?? [])].some((origin) => origin.owed !== "none" && origin.isFresh(now));
+/**
+ * Returns whether the pending generation has yet to be sent to an origin with holders of the current one. A stale origin
+ * counts only if it is the own one, whose confirmation a restarted server may hold back.
+ */
+function isPendingOwed({ table, current }: SenderState, now: number): boolean {
+  return [...(current?.holdersByOrigin.keys() ?? [])].some(
+    (origin) => origin.owed !== "none" && (origin.isFresh(now) || origin === table.self?.origin),
+  );
 }
 
 /** Returns whether a large call can afford to rotate at the first leave. */

@@ -21,3 +21,16 @@ void test("a pending key that a stale origin lacks is repeated before the switch
   pending.awaitedSince = now;
   assert.equal(getSwitchTime(state, now), now + 2 * second);
 });
+
+void test("a call of few senders does not switch early while its server holds the own origin's confirmation", () => {
+  const now = 100 * second;
+  const origin = Object.assign(new Origin(), { owed: "both" as const, isReportAwaited: true });
+  const createGeneration = () => {
+    const generation = new Generation(undefined as never, now - 5 * second, now - 5 * second, 0);
+    generation.holdersByOrigin.set(origin, new Set<Peer>());
+    return generation;
+  };
+  const table = { self: { origin }, peersById: { size: 150 }, senderCount: 8 } as unknown as PeerTable;
+  const current = Object.assign(createGeneration(), { frozenUntil: now + 4 * second, firstDepartureAt: 0 });
+  assert.ok(getSwitchTime({ table, current, pending: createGeneration() }, now) > now);
+});
