@@ -101,9 +101,6 @@ type controller struct {
 	countSinceShortage, ignoredCount int
 	// hasDeviceCount is set once the core has counted its devices, and hasReturningDevices once one has had to resume.
 	hasDeviceCount, hasReturningDevices bool
-	// hasStarted is set once the core has counted no absent device. peakSpentRate is the highest spending until then.
-	hasStarted    bool
-	peakSpentRate float64
 	// lossMemoryCount is the number of further measurements for which the last loss counts as recent.
 	lossMemoryCount int
 	// congestedCount is lossMemoryCount for a congestion: a loss while the rate was spent or resumes were waiting. The
@@ -166,11 +163,6 @@ func (c *controller) observeMeasurement(measured measurement) {
 			growth = min(growth, maxProbingGrowth)
 		}
 		c.increaseRate(growth)
-	}
-	// The snapshots and keys of all resumes follow the core's first batch at once. They begin at a rate that the host has carried.
-	if c.hasReturningDevices && !c.hasStarted && c.shortage == NoShortage {
-		c.peakSpentRate = max(c.peakSpentRate, measured.spentRate)
-		c.rate = min(c.rate, max(c.peakSpentRate*(1+maxGrowth), resumeRate, c.floor, initialRate))
 	}
 	c.rate = max(c.rate, min(float64(measured.resumeCount), c.ceiling)) // After an outage, floor lacks the devices that will rejoin.
 }

@@ -24,7 +24,6 @@ func (b *Budget) SetDeviceCount(deviceCount, absentCount int) {
 	b.deviceCount, b.absentCount = deviceCount, absentCount
 	c := &b.controller
 	c.hasDeviceCount, c.hasReturningDevices = true, c.hasReturningDevices || absentCount > 0
-	c.hasStarted = c.hasStarted || absentCount == 0
 	c.floor = max(float64(deviceCount), minRate)
 	if c.shortage == NoShortage {
 		c.rate = min(max(c.rate, c.floor), c.ceiling)

@@ -110,17 +110,3 @@ func TestWritesToDevicesWithoutAPathAreNoLoss(t *testing.T) {
 		}
 	}
 }
-
-// The resumes then wait for the core, which answers them all in one batch.
-func TestRateAfterTheHandshakesOfAStartIsOneThatWasSpent(t *testing.T) {
-	const spentRate = 30_000
-	c := newController(0)
-	c.hasReturningDevices = true
-	c.observeMeasurement(measurement{spentRate: spentRate, resumeCount: 9000})
-	for range 50 {
-		c.observeMeasurement(measurement{})
-	}
-	if c.rate < spentRate || c.rate > 1.2*spentRate {
-		t.Errorf("the rate is %.0f, expected about %d", c.rate, spentRate)
-	}
-}

@@ -62,9 +62,25 @@ A second run had the new budget, and **was worse**: it had violations from 10 s 
 by readiness. But the handshakes that it no longer held back competed with the leader's load, which ended at 2.8 s, and the server was ready at 5.2 s. The followers were then mostly idle until the first batch arrived, at about 7 s.
 80% of the devices had their rosters at 9 s, and the last at 13 s. A leader of several nodes now leaves handshakes an eighth of its threads instead of a quarter.
 
-Two more causes showed in that run. The rate had grown unused, so the snapshots and the key rotations that follow the first batch went out unpaced, and the followers lost packets and stayed overloaded until 17 s.
-Until the core has counted no absent device, the rate now stays at the peak that the handshakes have spent. That cause is inferred, since the run has no trace of the rate.
-And the Go SDK gave up 25 `WatchRosters` streams after 5 s, about 1 s after the server was ready. It now waits 15 s once its node has answered a health check.
+The Go SDK also gave up 25 `WatchRosters` streams after 5 s, about 1 s after the server was ready. It now waits 15 s once its node has answered a health check.
+
+A third run had those changes, the parallel first batch below, and a trace of the budget. Its restart had no violation. Each run had other machines.
+
+| Phase | Ends at, s |
+| --- | --- |
+| The election | 0.3 |
+| Loading 9,588 rooms | 1.6 |
+| Links, and the mirrors' answers | 1.8 |
+| The followers' handshakes | About 2 |
+| Catching up, without a timeout; 98% had resumed at the core | 3.4 |
+| The first batch reaches the leader's edge; the followers | 3.6; 4.4 to 4.7 |
+| They have applied it and attached their sessions | 4.1; 5.1 to 6.0 |
+| 17% of the devices have a roster; 96%; all but 16 | 5; 6; 7 |
+
+**The target of 5 s is missed by 1 to 2 s.** The devices wait from 2 s on for one chain: the load, the catch-up, and about 25 MB of rosters for each follower. Only followers that build the rosters from their own stores, or a start that serves room by room, would shorten it much.
+
+The snapshots and rotations after the first batch went out at 45,000 to 100,000 packets a second, and the nodes lost 15 to 55% of them for about 1 s. I had expected that to be the second run's long tail, and had held the rate at the peak
+that the handshakes spent. That peak was 73,000, above what the machines carry, and the rule was off anyway, since it ended at the first shortage. I removed it.
 
 ## The first batch
 
