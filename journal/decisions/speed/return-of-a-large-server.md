@@ -64,7 +64,7 @@ by readiness. But the handshakes that it no longer held back competed with the l
 
 The Go SDK also gave up 25 `WatchRosters` streams after 5 s, about 1 s after the server was ready. It now waits 15 s once its node has answered a health check.
 
-A third run had those changes, the parallel first batch below, and a trace of the budget. Its restart had no violation. Each run had other machines.
+A third run had those changes, the parallel first batch below, and a trace of the budget. Its restart had no violation. Each build ran once.
 
 | Phase | Ends at, s |
 | --- | --- |
