@@ -52,6 +52,29 @@ and 250 joins a second, on three cores of a busy machine. Each figure is one run
 
 I first expected the deferral of local rooms alone to free the joins. It did not, because resumes precede joins at the edges, and the schedule took most of the loop just while those arrived. A start at 4 s leaves too little of P5's time.
 
+## Results
+
+`BenchmarkTakeover` ran alternately on fcfc1a2c and with all of these changes, and with the release's other changes of the same time, among them the [request window](request-window.md). Times are in seconds from the fault, of which the election takes 0.5 to 0.6.
+The old benchmark has one stream of all rosters, and the new one has 24 that divide the rooms.
+
+| Load | Build | All rooms adopted | All streams have begun | Join p99 |
+| --- | --- | --- | --- | --- |
+| The slowed loop | Before | 11.2, 12.9, 14.1 | 11.4, 13.1, 14.3 | 12.4, 16.3, 17.4 |
+| | After | 7.2, 7.9, 8.1 | 5.4, 5.7, 5.6 | 1.9, 2.1, 2.9 |
+| 100,000 devices and three peers, on eight cores | Before | 4.0, 3.6 | 4.1, 3.8 | 1.0, 1.0 |
+| | After, with 128 adoptions in a batch and the priority boost | 3.6, 2.9 | 3.2, 2.5 | 1.3, 0.8 |
+| | After | 3.1, 2.4 | 2.7, 2.1 | 1.0, 0.8 |
+
+These are single runs of `site-loss` on separate machines, with 18,000 rooms. The adoption counts from the election.
+
+| Build | Violations | Shared rooms; all rooms adopted | Joins in the failover: p99; max | Shed joins |
+| --- | --- | --- | --- | --- |
+| Before | 14,726: no roster for 10.1 s | | 11.3; 13.0 | 6,690 |
+| Prepared and prefetched rooms, and the request window | 0 | 5.7 for both | 7.3; 8.0 | Over 850 |
+| All changes | 0 | 3.3; 4.4 | 3.2 to 3.5; 3.8 | 0 |
+
+So the slowest join meets its target of 5 s. The p99 misses its 3 s by a little, and the adoption misses its 1 s by far.
+
 ## Not built
 
 | Option | Why |
@@ -71,7 +94,8 @@ A suspension, an erasure or a comparison of rosters still waits for every room.
 
 ## Two leads
 
-- **Devices removed another server's live speakers with `UNSPECIFIED` after an overloaded failover.** The same random schedule repeated it, 730 times. Three voters shared half a core, and seven of their leaders were killed or cut off,
-  so the server was ready for about a second in 35 s. Its entries expired as P2 requires, in the same seconds. The devices had summaries, which explains the reason. I found no omission by a new leader.
+- **Devices removed another server's live speakers with `UNSPECIFIED` after an overloaded failover.** The same random schedule repeated it, 730 times. Three voters shared half a core, and six of their leaders were killed or cut off,
+  so the server was ready for about 3 s of the 35 s before. Its entries expired in the same seconds, as P2 requires. Two of the three printed examples were in the hall, whose summaries give that reason for any departure.
+  The third was between two devices of that server, and is not traced.
 - **A failover at 3% of a core** with 6,000 devices in 2,000 rooms. With only the new leader starved, another node took over, and there was no violation. With both remaining voters starved, the adoption took 4.6 s,
   but they then lost their majority for the rest of the run, and the peer expired their members.
