@@ -24,7 +24,7 @@ its [records are replayed](one-replay.md). The grace period counts from the majo
 - With a rolled-back disk, such a node's last write is [quarantined](quarantine.md) if it does not know of its commit. It used to win the election with it.
 - Two nodes on [different branches](../../bugs/nodes/two-branches-without-a-majority.md) elect nobody. That needed an absence of 5 or 8 s, and now one of 2.5 s.
 - By reading, nothing bounds the hold while a diverged node sends reports but cannot receive. The server then waits until that node is stopped or repaired.
-- A mirror that takes its full 7 s, followed by a linked peer that is unready, still makes 11.6 s. No seed has shown that.
+- A mirror that takes its full 7 s, followed by a linked peer that is unready, still makes 11.6 s. A [slow-machine seed](../checking/slow-machines.md) took 12.4 s.
 
 ## What went wrong
 

@@ -43,4 +43,8 @@ One run each on real processes, with 1,500 devices and 10 joins a second. The th
 | A follower runs for 10 ms in every 710 | The slowest join took 1.9 s. It had taken 34 s |
 | The leader runs for 8 ms in every 200 | Another node led within 7 s, and had its devices 3 s later. The slowest join took 2.5 s, with no violation |
 
+With 3,000 devices and 100 joins a second, a follower, a node that only serves devices and the leader each ran for 20 ms in every 500, in turn. The slowest join took 3.3 s, with no violation.
+With 3,300 devices, 30 joins a second and an fsync of 1.5 s on a follower, no device was moved or disconnected. A leader that ran for 35 ms in every 100 kept its term, and so did one whose voters all ran for a tenth of the time.
+The latter server shed joins for up to 16 s.
+
 In a run of `city-short` on separate machines, in which over 40,000 joins were shed, no node reported itself slow.
