@@ -102,7 +102,7 @@ func (r *edgeBatchRun) runStep(t *edgeTask) {
 		l.handleInput(input, r.convertTime(clock.Time(input.WrittenAtUs)), part)
 		if request := input.GetRequest(); request.GetUpdate() != nil || request.GetJoin() != nil && !request.GetJoin().IsResume {
 			e.executeEffects()
-			e.peerPriority.chargeRequest(startedAt, e.options.Clock)
+			e.peerPriority.chargeRequest(startedAt, e.options.Clock, e.options.Mirror.IsBehind())
 		}
 		return
 	}

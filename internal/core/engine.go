@@ -53,6 +53,8 @@ const (
 type Mirror interface {
 	commit.Mirror
 	rooms.LossRecorder
+	// IsBehind reports whether the log grows faster than the mirrors acknowledge it. It must not block.
+	IsBehind() bool
 }
 
 // Limits are the operator's bounds on use.

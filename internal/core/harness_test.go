@@ -138,11 +138,13 @@ func (m absentMirror) Append(_ *store.Batch, payload []byte) uint64 {
 	return 1
 }
 
-func (absentMirror) GetLogStatus() mirror.LogStatus                               { return mirror.LogUnverified }
-func (absentMirror) RecordLostEvent(time.Time)                                    {}
-func (absentMirror) RecordLoss(*store.Batch)                                      {}
-func (absentMirror) ClearLoss(*store.Batch)                                       {}
-func (absentMirror) MarkDurable(uint64)                                           {}
+func (absentMirror) GetLogStatus() mirror.LogStatus { return mirror.LogUnverified }
+func (absentMirror) RecordLostEvent(time.Time)      {}
+func (absentMirror) RecordLoss(*store.Batch)        {}
+func (absentMirror) ClearLoss(*store.Batch)         {}
+func (absentMirror) MarkDurable(uint64)             {}
+func (absentMirror) IsBehind() bool                 { return false }
+
 func (absentMirror) NotifyMirrored(_ uint64, _ bool, notify func(bool, []string)) { notify(false, nil) }
 
 // start runs the server on its disk and connects it to every running server.

@@ -13,13 +13,15 @@ const (
 	latePeerWait = 500 * time.Millisecond
 	// latePeerTimeout ends the lateness of a peer of which no further message is applied.
 	latePeerTimeout = 3 * time.Second
+	// mirrorPacingInterval is the least time for each join or update while the mirrors are behind.
+	mirrorPacingInterval = 2 * time.Millisecond
 	// maxAcknowledgementDelay bounds the wait that peerPriority causes a leave or a resume.
 	maxAcknowledgementDelay = 500 * time.Millisecond
 )
 
 // peerPriority makes joins and updates yield to the renewals and events of peers, on which the keys of admitted members depend.
 // With n late peers, they get 1 / (1 + n²) of the time, so one peer alone takes at most half. It delays the acknowledgements to the edges,
-// where the requests then wait. See journal/decisions/failures/request-window.md. The zero value is ready.
+// where the requests then wait. They also yield to mirrors that are behind, on which the receipts depend. See journal/decisions/failures/request-window.md. The zero value is ready.
 type peerPriority struct {
 	// lateAt has, by server name, when each late peer's last message was applied.
 	lateAt map[string]clock.Time
@@ -44,12 +46,15 @@ func (p *peerPriority) expireLatePeers(now clock.Time) {
 }
 
 // chargeRequest follows a join or an update whose iteration began at startedAt.
-func (p *peerPriority) chargeRequest(startedAt clock.Time, timeSource clock.Clock) {
-	if count := len(p.lateAt); count > 0 {
+func (p *peerPriority) chargeRequest(startedAt clock.Time, timeSource clock.Clock, areMirrorsBehind bool) {
+	if count := len(p.lateAt); count > 0 || areMirrorsBehind {
 		now := timeSource.Now()
 		// The request's own time is no part of an earlier delay.
-		duration := now.Sub(startedAt)
-		delayedUntil := max(clock.Time(p.delayedUntil.Load()), startedAt).Add(duration * time.Duration(1+count*count))
+		interval := now.Sub(startedAt) * time.Duration(1+count*count)
+		if areMirrorsBehind {
+			interval = max(interval, mirrorPacingInterval)
+		}
+		delayedUntil := max(clock.Time(p.delayedUntil.Load()), startedAt).Add(interval)
 		p.delayedUntil.Store(int64(min(delayedUntil, now.Add(maxAcknowledgementDelay))))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -285,6 +286,10 @@ func (f *testFederation) requireReplayed(name string, expected ...string) {
 
 // testLink is one end of a link, whose lanes are independent queues with a delay.
 type testLink struct {
+	federation.FlowController
+	// isQueueEmpty counts the unacknowledged messages as transmitted instead of queued.
+	isQueueEmpty atomic.Bool
+
 	peerName string
 	lanes    map[federation.Lane]chan testMessage
 	// ctx, cancel and goroutines are shared by both ends.
@@ -300,6 +305,13 @@ type testMessage struct {
 
 func (l *testLink) GetPeerName() string { return l.peerName }
 func (l *testLink) Close(cause error)   { l.cancel(cause) }
+
+func (l *testLink) GetQueuedSize(federation.Lane) int {
+	if l.isQueueEmpty.Load() {
+		return 0
+	}
+	return math.MaxInt
+}
 
 func (l *testLink) Send(lane federation.Lane, payload []byte) bool {
 	select {

@@ -118,6 +118,8 @@ type Mirror struct {
 	// Each signal wakes the goroutine of one role.
 	pushSignal, notifySignal, syncSignal, recoverySignal, purgeSignal, stateSignal signal
 
+	backpressure
+
 	// earlierLock is a semaphore that keeps a replay and a compaction from changing the stored segments at once.
 	earlierLock chan struct{}
 
@@ -323,6 +325,7 @@ func (m *Mirror) runTicks(ctx context.Context) error {
 		m.followDirectory()
 		m.requestPushes()
 		m.emptyFullCopy()
+		m.measureLag(m.log.getSize(), m.chosen, m.sessions)
 		needed := m.listNeededPeers()
 		if len(m.waiters) > 0 {
 			m.notifySignal.raise()

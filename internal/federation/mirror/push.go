@@ -21,9 +21,11 @@ const (
 	// apply during a refill.
 	minPushInterval = 10 * time.Millisecond
 	pushChunkSize   = 256 << 10
-	// pushWindowSize and maxUnacknowledgedPushCount bound what is in flight to one mirror.
-	pushWindowSize             = 2 << 20
+	// pushWindowSize and maxUnacknowledgedPushCount bound what is in flight to one mirror. They cover its fsync, so that the link does not idle.
+	pushWindowSize             = 16 << 20
 	maxUnacknowledgedPushCount = 1024
+	// maxQueuedPushSize bounds the part of them that waits in the link's queue, and so delays acknowledgements and fetches.
+	maxQueuedPushSize = 2 << 20
 	// maxLiveLag is the most records that a reconnected mirror may lack and still get them on LaneMirror instead
 	// of the slower LaneMirrorBacklog.
 	maxLiveLag = 1024
@@ -32,7 +34,7 @@ const (
 )
 
 // pushState is the owner's side of a link to a mirror. The mirror is sent the log in replay order. Pushes use
-// LaneMirrorBacklog until it has been sent everything, which sets isLive, and LaneMirror from then on.
+// LaneMirrorBacklog until it lacks at most maxLiveLag records or has been sent everything, which sets isLive, and LaneMirror from then on.
 type pushState struct {
 	// sent is what the peer has once every push arrives. It is nil until the peer's inventory.
 	sent recordCounts
@@ -60,6 +62,8 @@ type pushState struct {
 	stopReason string
 	// heldSize and quota are from the latest acknowledgement.
 	heldSize, quota uint64
+	// acknowledgedSizes has the bytes acknowledged in each tick of the last second, the present one first.
+	acknowledgedSizes [time.Second / tickInterval]int
 }
 
 type sentPush struct {
@@ -131,21 +135,30 @@ func (m *Mirror) isReachable(name string) bool {
 	return s != nil && s.push.stopReason == ""
 }
 
+// isPushWindowFull needs m.mutex.
+func (s *session) isPushWindowFull() bool {
+	queuedSize := s.push.inFlightSize
+	if link, hasQueue := s.link.(federation.FlowController); hasQueue && queuedSize >= maxQueuedPushSize {
+		queuedSize = link.GetQueuedSize(s.push.inFlightLane)
+	}
+	return queuedSize >= maxQueuedPushSize || s.push.inFlightSize >= pushWindowSize || len(s.push.inFlight) >= maxUnacknowledgedPushCount
+}
+
 // pushChunk sends s at most one push, so that a refill delays the other mirrors by one chunk at most.
 func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	state := &s.push
 	m.mutex.Lock()
 	// Before recovery has ended, the local log may be only a part of the whole.
-	if !m.isRecovered() || !m.hasStoredSet() || state.sent == nil || !slices.Contains(m.targets, s.name) ||
-		state.inFlightSize >= pushWindowSize || len(state.inFlight) >= maxUnacknowledgedPushCount {
+	if !m.isRecovered() || !m.hasStoredSet() || state.sent == nil || !slices.Contains(m.targets, s.name) || s.isPushWindowFull() {
 		m.mutex.Unlock()
 		return nil
 	}
 	version, directoryVersion, endIndex := m.log.earlierVersion, m.chosenFrom.GetVersion(), m.log.baseIndex+m.log.durableCount
 	missing := m.log.listMissing(state.sent, state.sentVersion != version)
 	missingCount := countRecords(missing)
+	state.isLive = state.isLive || !state.isRefill && len(state.inFlight) == 0 && missingCount <= maxLiveLag
 	lane := federation.LaneMirrorBacklog
-	if state.isLive || !state.isRefill && state.sentVersion < 0 && len(state.inFlight) == 0 && missingCount <= maxLiveLag {
+	if state.isLive {
 		lane = federation.LaneMirror
 	}
 	if state.followsRelease {
@@ -197,7 +210,7 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	state.followsRelease = false
 	m.startSilence(s, now)
 	if pushed.isComplete {
-		if state.isLive {
+		if state.sentVersion >= 0 {
 			state.nextPushAt = now.Add(minPushInterval)
 		}
 		state.sentVersion, state.sentDirectoryVersion, state.isLive = version, directoryVersion, true
@@ -238,6 +251,7 @@ func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAck
 	}
 	for _, pushed := range state.inFlight[:newCount] {
 		state.inFlightSize, state.acknowledgedAt = state.inFlightSize-pushed.size, m.options.Clock.Now()
+		state.acknowledgedSizes[0] += pushed.size
 		state.isCurrent = state.isCurrent || pushed.isComplete
 		for _, next := range pushed.ranges {
 			m.acknowledged[s.name][next.incarnation] = next.endIndex

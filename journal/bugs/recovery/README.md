@@ -44,3 +44,4 @@
 - [After a start, devices gained a leaver or lost a live member that had not resumed](unproven-members.md)
 - [A receipt gave up on a mirror that was answering](receipt-gives-up-on-an-answering-mirror.md)
 - [Dials and a refill congested a thin link](dials-congest-a-thin-link.md)
+- [A reconnected mirror stayed behind, and receipts were not mirrored](reconnected-mirror-stays-behind.md)

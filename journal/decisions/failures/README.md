@@ -33,6 +33,7 @@
 | [early-vote](early-vote.md) | A bare majority votes before it serves |
 | [keep-alives-pass-requests](keep-alives-pass-requests.md) | Keep-alives pass the requests of a long batch |
 | [request-window](request-window.md) | Requests wait at their edge, by class |
+| [mirror-backpressure](mirror-backpressure.md) | Joins yield to mirrors that are behind |
 | [lapsed-leases](lapsed-leases.md) | Lapsed leases while no leader lasts |
 | [large-server-leads](large-server-leads.md) | Three leads from runs on one machine |
 | [node-loss-detection](node-loss-detection.md) | How a device learns that its node is lost |

@@ -1,0 +1,45 @@
+package core
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+type laggingMirror struct{ Mirror }
+
+func (laggingMirror) IsBehind() bool { return true }
+
+func TestLaggingMirrorsPaceUpdatesButNotResumes(t *testing.T) {
+	const requestCount = 100
+	runFederation(t, abc[:1], func(f *testFederation) {
+		e := f.servers["a"].engine
+		must(0, e.update(func() error { e.options.Mirror = laggingMirror{e.options.Mirror}; return nil }))
+		link := e.AttachEdge(nil, func(*pb.CoreBatch) {})
+		var acknowledgedCount atomic.Uint64
+		link.SetFeedback(func() *pb.EdgeBatch { return nil }, acknowledgedCount.Store)
+		sendRequests := func(request *pb.ClientMessage) {
+			batch := &pb.EdgeBatch{}
+			for range requestCount {
+				batch.Inputs = append(batch.Inputs, &pb.SessionInput{Session: 1, Body: &pb.SessionInput_Request{Request: request}})
+			}
+			must(0, link.ApplyBatch(batch, func(at clock.Time) clock.Time { return at }))
+		}
+		expectCountAfter := func(duration time.Duration, expected uint64) {
+			time.Sleep(duration)
+			synctest.Wait()
+			if count := acknowledgedCount.Load(); count != expected {
+				f.t.Errorf("%d requests are acknowledged, expected %d", count, expected)
+			}
+		}
+		sendRequests(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{IsResume: true}}})
+		expectCountAfter(0, requestCount)
+		sendRequests(&pb.ClientMessage{Body: &pb.ClientMessage_Update{Update: &pb.Update{}}})
+		expectCountAfter((requestCount-1)*mirrorPacingInterval, requestCount)
+		expectCountAfter(mirrorPacingInterval+tickInterval, 2*requestCount)
+	})
+}
