@@ -6,6 +6,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/wire"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // Each write that can add a member states how old the evidence for each origin is. The device judges that, since only it
@@ -20,6 +21,15 @@ const (
 	// P3: the answer to the next keep-alive brings them, and 5 s + limits.KeepAliveInterval < limits.ConvergenceTimeout.
 	cutOffWait = 5 * time.Second
 )
+
+// getRequestTime returns the start of cutOffWait for a join that was written at writtenAt. A move begins no allowance (P3), so
+// it continues the wait of the application's request.
+func getRequestTime(join *pb.Join, writtenAt clock.Time) clock.Time {
+	if join.IsMove {
+		return writtenAt.Add(-time.Duration(join.AgeMs) * time.Millisecond)
+	}
+	return writtenAt
+}
 
 // getEvidenceTime returns the time up to which the room has every leave of source, as far as the device of o must know.
 func (o *outbox) getEvidenceTime(source *origin, now clock.Time) clock.Time {

@@ -37,7 +37,7 @@ type outbox struct {
 	activeAt, createdAt clock.Time
 	// attachedAt is the latest attachment, if there are other edges.
 	attachedAt clock.Time
-	// requestedAt is when the Join of the present session was written.
+	// requestedAt is the getRequestTime of the present session.
 	requestedAt clock.Time
 
 	// version is the roster that the device has been sent, or zero if it needs a snapshot.
@@ -124,7 +124,7 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 		own.version = known.GetCounter()
 	}
 	own.session, own.appliesMoves, own.activeAt, own.askedSequence = s, known != nil, now, 0
-	own.readsShortRecords, own.inbox, own.requestedAt = join.AcceptsBuckets, nil, s.joinedAt
+	own.readsShortRecords, own.inbox, own.requestedAt = join.AcceptsBuckets, nil, getRequestTime(join, s.joinedAt)
 	if own.writtenStage, r.hands.hasModerators = (stageState{}), false; join.IsResume {
 		own.writtenStage = unknownStageState
 	}

@@ -257,3 +257,22 @@ func TestSlowJoinAgreesWithItsServerOnACutOffPeer(t *testing.T) {
 		}
 	})
 }
+
+// P3: the leader asks a joiner to move after its first keep-alive, which begins no allowance.
+func TestMovedJoinerAgreesWithItsServerOnACutOffPeer(t *testing.T) {
+	simulateSteering(t, func(f *nodeFixture) {
+		f.Network.Cut(f.Servers[serverB].Name, f.Servers[serverC].Name)
+		f.cutFromNodes(f.Servers[serverB])
+		time.Sleep(limits.ConvergenceTimeout)
+		leader := f.findLeaderNode()
+		connectionCount := f.readMetric(leader, connectionsMetric)
+		joiner := f.startDevice(deviceOptions{nodeIndex: slices.Index(f.nodes, leader), id: "joiner"})
+		time.Sleep(limits.ConvergenceTimeout)
+		if f.readMetric(leader, connectionsMetric) > connectionCount {
+			f.Fatal("the joiner is still on the leader")
+		}
+		if listed := joiner.listRoster(); !slices.Contains(listed, "b") {
+			f.Errorf("the joiner has %v, expected device b too", listed)
+		}
+	})
+}

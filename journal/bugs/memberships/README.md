@@ -49,3 +49,4 @@
 - [A suspended user still wrote events](suspended-user-wrote-leaves.md)
 - [A clock error of 4 s let a delayed join undo the end of a call](wrong-clock-misorders-a-delayed-join.md)
 - [A server that entered a room after a crash disagreed on the roster](entering-server-lacks-members.md)
+- [A joiner that moved to another node lacked a cut-off server's members for over 10 s](moved-joiner-lacks-cut-off-members.md)
