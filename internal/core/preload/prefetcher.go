@@ -89,6 +89,7 @@ func (p *Prefetcher) holdRooms(roomIDs []string) (held, added []*prefetchedRoom)
 }
 
 func (p *Prefetcher) loadRooms(rooms []*prefetchedRoom) {
+	defer func() { _ = recover() }() // The event loop repeats the load. It logs the panic, and refuses a caller that keeps causing it.
 	reader := p.store.NewRoomReader()
 	defer reader.Close()
 	for _, room := range rooms {

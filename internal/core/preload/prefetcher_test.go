@@ -65,3 +65,23 @@ func TestActiveRoomIsNotPrefetched(t *testing.T) {
 		prefetcher.SetActive(r.id, false)
 	}
 }
+
+// panickingKeyOrder plants a defect in each load.
+type panickingKeyOrder struct{ graph.KeyOrder }
+
+func (panickingKeyOrder) GetKeyOrderID() []byte { panic("planted defect") }
+
+// The event loop recovers from a panic, and refuses the caller that repeats it. Any other goroutine would end the process.
+func TestLoadThatPanicsIsLeftToTheEventLoop(t *testing.T) {
+	opened := openStore()
+	defer opened.Close()
+	options := newOptions(opened)
+	options.KeyOrder = panickingKeyOrder{}
+	pool, r := graph.NewPool(options), createRoom(opened, 0)
+	defer pool.Close()
+	prefetcher := NewPrefetcher(opened, pool, Rooms{})
+	defer prefetcher.PrefetchRooms([]string{r.id})()
+	if control, _ := prefetcher.Take(r.id); control != nil {
+		t.Errorf("Take returned the graph %p, expected none", control)
+	}
+}

@@ -45,3 +45,4 @@
 - [A receipt gave up on a mirror that was answering](receipt-gives-up-on-an-answering-mirror.md)
 - [Dials and a refill congested a thin link](dials-congest-a-thin-link.md)
 - [A reconnected mirror stayed behind, and receipts were not mirrored](reconnected-mirror-stays-behind.md)
+- [A panic in the load of a join's room ended the process](panic-in-a-prefetched-load.md)
