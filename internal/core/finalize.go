@@ -37,7 +37,7 @@ func (e *Engine) finalizeBatch() {
 		position = &pb.BatchPosition{RunId: open.RunID, Number: open.Number}
 	}
 	e.sendEdgeBatches(e.calls.TakeBatches(position, e.replication.ListRenewals, func() *pb.LeaseUpdate { return e.recovery.NewLeaseUpdate(e.loop.Now) }))
-	e.peerPriority.expireLatePeers(e.loop.Now)
+	e.peerPriority.expireLatePeers(e.loop.Now, e.peers)
 	resetBatchLimit(e)
 	e.loop.ApplyWrites()
 	e.rooms.Notices.MarkApplied()

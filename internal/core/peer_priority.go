@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -41,8 +42,18 @@ func (p *peerPriority) observeMessage(serverName string, arrivedAt, now clock.Ti
 	p.lateAt[serverName] = now
 }
 
-func (p *peerPriority) expireLatePeers(now clock.Time) {
-	maps.DeleteFunc(p.lateAt, func(_ string, lateAt clock.Time) bool { return now.Sub(lateAt) >= latePeerTimeout })
+// expireLatePeers also ends the lateness of each peer whose messages are all applied, since its next one may be a second away.
+func (p *peerPriority) expireLatePeers(now clock.Time, peers map[string]*peer) {
+	if len(p.lateAt) == 0 {
+		return
+	}
+	maps.DeleteFunc(p.lateAt, func(serverName string, lateAt clock.Time) bool {
+		late := peers[serverName]
+		return now.Sub(lateAt) >= latePeerTimeout || late == nil || !federation.GetEventProgress(late.link).IsWaiting
+	})
+	if len(p.lateAt) == 0 {
+		p.delayedUntil.Store(0)
+	}
 }
 
 // chargeRequest follows a join or an update whose iteration began at startedAt.

@@ -43,3 +43,19 @@ func TestLaggingMirrorsPaceUpdatesButNotResumes(t *testing.T) {
 		expectCountAfter(mirrorPacingInterval+tickInterval, 2*requestCount)
 	})
 }
+
+func TestLatePeerWithoutABacklogDelaysNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var priority peerPriority
+		timeSource := clock.NewRuntime()
+		time.Sleep(time.Hour)
+		now := timeSource.Now()
+		priority.observeMessage("b", now.Add(-latePeerWait), now)
+		if priority.chargeRequest(now.Add(-time.Second), timeSource, false); !priority.isDelaying(now) {
+			t.Fatal("isDelaying is false with a late peer, expected true")
+		}
+		if priority.expireLatePeers(now, map[string]*peer{"b": {}}); priority.isDelaying(now) || len(priority.lateAt) > 0 {
+			t.Errorf("isDelaying is %t with %d late peers, expected false and none", priority.isDelaying(now), len(priority.lateAt))
+		}
+	})
+}

@@ -89,6 +89,22 @@ It allocates 104 KB for each, mostly copies of Raft entries and mirror records: 
 | One decision for a join of a current room | About 7 µs, for a second path through the admission |
 | Converting the rows of release 0.2 once | A row names no room, so that needs a scan of all events, a marker, and a wait of rejoins for both, also after each replay. The check now uses the decoded row outside the loop, and reads nothing for other rows |
 
+## After the run on separate machines
+
+In that run 47,000 devices took 14 s: about 600 rejoined in each of the first 4 s, while [late peers](../failures/request-window.md) went first, and then 5,000 a second.
+
+**A peer is late only while it has a backlog.** It used to stay late until its next message, up to 1 s later, and the joins' delay then lasted up to 0.5 s more. The run's fourth second had the fewest rejoins, and a third of the leader's machine idle.
+In the simulation, with 7 peers, one iteration of 0.9 s was followed by 100 joins of 2 ms each. In 30 rounds each, they ended after a median of 770 ms before the change, and 260 ms after it. With an iteration of 1.9 s the means were 430 and 260 ms.
+
+| Not kept, or not built | Why |
+| --- | --- |
+| The larger garbage allowance after one short interval, for heaps over 576 MiB | With a synthetic heap of 0.8 GB and 350 MB a second for 5 s, both policies collected four times, in three runs each. The new one took 3.0 to 3.6 CPU-seconds, the old one 2.0 to 2.5 |
+| A leader that leaves handshakes to its followers while peers are late | They took 1.8 of its 17 CPU-seconds in the first 5 s |
+| Encoding pushes and summaries outside the loop; warming graph pages | 0.22 s and 0.13 s of the loop's 3.1 s in those 5 s |
+| Postponing compactions | They take 0.4 of 8 cores on each node |
+
+At 5,000 a second the loop used only 3.7 CPU-seconds of 8 s, while requests waited at the edges and the leader's machine was 75 to 80% busy. The profiles do not show what it waited for. That needs a trace on such machines.
+
 ## Wrong guesses
 
 - I expected the reads to be the rejoins'. Nearly all of the loop's were the resumes', which no benchmark had.
