@@ -45,6 +45,8 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		e.loop.Pipeline.AddToLogRecord(effect.Decisions)
 	case call.StoreJoinRecord:
 		e.loop.GetWrites().PutJoinRecord(effect.Record)
+	case call.StoreSkippedGrace:
+		store.SetSkippedGrace(e.loop.GetWrites(), effect.HasSkippedGrace)
 	case call.DeleteJoinRecord:
 		e.loop.GetWrites().DeleteJoinRecord(effect.ID)
 	case call.StoreRemoval:

@@ -180,6 +180,10 @@ func New(options Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load pending removals: %w", err)
 	}
+	hasSkippedGrace, err := options.Store.HasSkippedGrace()
+	if err != nil {
+		return nil, fmt.Errorf("load the state of the grace periods: %w", err)
+	}
 	active := options.Preloaded
 	if e.options.Preloaded.ByID, e.options.Preloaded.JoinRecords = nil, nil; active.ByID == nil {
 		if active, err = preload.ListRooms(options.Store); err != nil {
@@ -221,7 +225,7 @@ func New(options Options) (*Engine, error) {
 		Graphs: e.graphs, Prefetcher: preload.NewPrefetcher(options.Store, e.graphs, active), Recovery: e.recovery, Replication: e.replication, Outages: e.outages, Accounts: e.accounts, Erasures: e.erasures,
 	}, call.Options{
 		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases, LeaseReplica: options.LeaseReplica,
-		PendingRemovals: pendingRemovals, IsProbed: e.isProbed,
+		PendingRemovals: pendingRemovals, HasSkippedGrace: hasSkippedGrace, IsProbed: e.isProbed,
 	})
 	e.calls = e.rooms.Calls
 	if err := loadDerivedTables(e); err != nil {

@@ -20,6 +20,7 @@ const (
 	peerSilencesKey      = "v/peer-silences"
 	peerBootsKey         = "v/peer-boots"
 	mirrorStateKey       = "v/mirror-state"
+	skippedGraceKey      = "v/skipped-grace"
 	// creationBootKey is the elapsed.Boot.ID of the process that called Create.
 	creationBootKey = "v/creation-boot"
 	// acknowledgementCountKey is DiskEvidence.AcknowledgementCount.
@@ -97,6 +98,17 @@ func (s *Store) ReadPeerSilences() (silences PeerSilences, err error) {
 		return silences, fmt.Errorf("decode the peers' silences: %w", err)
 	}
 	return silences, nil
+}
+
+// SetSkippedGrace records whether the present series of grace periods has an interval that no JoinRecord has counted.
+func SetSkippedGrace(b *Batch, hasSkippedGrace bool) {
+	b.putRow([]byte(skippedGraceKey), strconv.AppendBool(nil, hasSkippedGrace))
+}
+
+// HasSkippedGrace returns the argument of SetSkippedGrace, or false.
+func (s *Store) HasSkippedGrace() (bool, error) {
+	value, err := s.getRow([]byte(skippedGraceKey))
+	return string(value) == "true", err
 }
 
 // PutPeerBoots replaces the encoded elapsed.PeerBoots.

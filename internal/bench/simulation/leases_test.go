@@ -251,6 +251,37 @@ func TestSeriesOfFaultsKeepsNoSilentDeviceAndExpiresNoLiveOne(t *testing.T) {
 	}
 }
 
+// P2: in the only whole second of each run, over 100 devices resume and over 1,024 stay absent.
+func TestCrashLoopWithAStormOfResumesKeepsNoSilentDevice(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateRoom(t, 1, func(f *fixture) {
+		var live, silent []*device
+		for roomIndex := range 50 {
+			f.createRoom()
+			for index := range 35 {
+				joined := f.startDevice(deviceOptions{server: serverA, id: fmt.Sprint("device", roomIndex, "-", index), isListener: true}).waitJoined()
+				if index < 14 {
+					live = append(live, joined)
+				} else {
+					silent = append(silent, joined)
+				}
+			}
+		}
+		for _, closed := range silent {
+			closed.Close()
+		}
+		for silentAt := time.Now(); time.Since(silentAt) < 55*time.Second; time.Sleep(1900 * time.Millisecond) {
+			f.restartServer(serverA, nil)
+		}
+		for _, viewer := range live {
+			if listed := viewer.listRoster(); len(listed) > 14 {
+				f.Fatalf("device %s lists %d members, expected only the 14 live ones", viewer.id, len(listed))
+			}
+		}
+		f.requireSameMembership(live...)
+	})
+}
+
 // P6: a resume returns all the grace that the device has used.
 func TestDeviceThatResumesLateAfterEachRestartKeepsItsMembership(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {

@@ -91,6 +91,9 @@ type LeaseFired struct {
 // RecordProbe reports that the device whose resume mark has MarkDigest is about to resume.
 type RecordProbe struct{ MarkDigest uint32 }
 
+// StoreSkippedGrace replaces the next run's Options.HasSkippedGrace.
+type StoreSkippedGrace struct{ HasSkippedGrace bool }
+
 // Notice is an Effect without data.
 type Notice uint8
 
@@ -107,6 +110,7 @@ const (
 
 func (BootstrapRoom) isEffect()     {}
 func (JoinRoom) isEffect()          {}
+func (StoreSkippedGrace) isEffect() {}
 func (*Commit) isEffect()           {}
 func (Record) isEffect()            {}
 func (StoreJoinRecord) isEffect()   {}

@@ -26,6 +26,8 @@ type Options struct {
 	Recovery   Recovery
 	// PendingRemovals is what the store has from SetRemovalPending.
 	PendingRemovals []*pb.PendingRemoval
+	// HasSkippedGrace is what the store has from StoreSkippedGrace.
+	HasSkippedGrace bool
 	// IsProbed is nil, or reports whether a RecordProbe still prolongs the grace period of a device.
 	IsProbed func(userID, deviceID string) bool
 	// InheritedLeases is the previous leader's after a failover, and otherwise nil.
@@ -149,6 +151,7 @@ type Machine struct {
 func New(options Options) *Machine {
 	m := &Machine{
 		options: options, host: options.Host, recovery: options.Recovery,
+		graceCounter:        graceCounter{hasSkippedGrace: options.HasSkippedGrace},
 		rooms:               make(map[string]*Room),
 		edges:               make(map[*Edge]struct{}),
 		parked:              make(map[event.MembershipID]*Join),

@@ -20,6 +20,7 @@ const (
 	graceCountInterval = time.Second
 	// An interval with minStormResumeCount resumes, after which over maxStormAbsenceCount memberships are still absent, counts as
 	// a delay of the resumes. Most of those wait for their handshakes, and storing their sums would take the event loop for seconds.
+	// P2: that applies for limits.GracePeriod, once in a series of periods, since each start of a crash loop can have such a storm.
 	minStormResumeCount  = int(graceCountInterval / limits.GracePerResume)
 	maxStormAbsenceCount = 1024
 )
@@ -31,6 +32,10 @@ type graceCounter struct {
 	elapsed  time.Duration
 	// resumeCount is the memberships that have resumed since the last interval.
 	resumeCount int
+	// hasSkippedGrace is set from an uncounted storm until a grace period has run to its end. It is stored.
+	// Storms count again from skipEndsAt, which is zero if that storm was in an earlier run.
+	hasSkippedGrace bool
+	skipEndsAt      clock.Time
 }
 
 // countGrace runs at each tick.
@@ -38,6 +43,10 @@ func (m *Machine) countGrace() {
 	counter, startedAt := &m.graceCounter, m.recovery.GetGraceStartTime()
 	previous := max(counter.tickedAt, startedAt)
 	counter.tickedAt = m.now
+	if counter.hasSkippedGrace && m.recovery.IsServing() && m.now >= m.recovery.GetGraceEndTime() {
+		counter.hasSkippedGrace = false
+		m.addEffect(StoreSkippedGrace{false})
+	}
 	if len(m.absences) == 0 {
 		counter.elapsed, counter.resumeCount = 0, 0
 		return
@@ -51,8 +60,12 @@ func (m *Machine) countGrace() {
 	}
 	elapsed, isStorm := counter.elapsed, counter.resumeCount >= minStormResumeCount && m.CountAbsentMemberships() > maxStormAbsenceCount
 	counter.elapsed, counter.resumeCount = 0, 0
-	if isStorm {
-		return
+	if isStorm && !counter.hasSkippedGrace {
+		counter.hasSkippedGrace, counter.skipEndsAt = true, m.now.Add(limits.GracePeriod)
+		m.addEffect(StoreSkippedGrace{true})
+	}
+	if isStorm && m.now < counter.skipEndsAt {
+		elapsed = 0
 	}
 	for _, absences := range m.absences {
 		for member := range absences.members {

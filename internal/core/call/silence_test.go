@@ -1,9 +1,11 @@
 package call
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 )
@@ -12,6 +14,7 @@ import (
 type restartedRecovery struct{ *transcript }
 
 func (restartedRecovery) GetGraceStartTime() clock.Time { return clock.Epoch }
+func (restartedRecovery) GetGraceEndTime() clock.Time   { return clock.Epoch.Add(limits.GracePeriod) }
 
 // P2: the silent memberships of a crash loop must use up their grace, however many they are.
 func TestUsedGraceIsStoredExceptInAStormOfResumes(t *testing.T) {
@@ -46,6 +49,19 @@ func TestUsedGraceIsStoredExceptInAStormOfResumes(t *testing.T) {
 		}
 		if storedCount != test.expectedCount {
 			t.Errorf("%+v: %d records were stored", test, storedCount)
+		}
+	}
+}
+
+// The storm of a later restart would otherwise store a record for each membership.
+func TestEndOfAGracePeriodLetsTheNextStormGoUncounted(t *testing.T) {
+	s := newTranscript(t, 10)
+	s.recovery, s.graceCounter.hasSkippedGrace = restartedRecovery{s}, true
+	for _, age := range []time.Duration{limits.GracePeriod - time.Second, limits.GracePeriod} {
+		s.SetTime(clock.Epoch.Add(age))
+		s.countGrace()
+		if isCleared := slices.Contains(s.Ready(), Effect(StoreSkippedGrace{false})); isCleared != (age == limits.GracePeriod) {
+			t.Errorf("isCleared is %t after %v", isCleared, age)
 		}
 	}
 }

@@ -50,3 +50,4 @@
 - [A clock error of 4 s let a delayed join undo the end of a call](wrong-clock-misorders-a-delayed-join.md)
 - [A server that entered a room after a crash disagreed on the roster](entering-server-lacks-members.md)
 - [A joiner that moved to another node lacked a cut-off server's members for over 10 s](moved-joiner-lacks-cut-off-members.md)
+- [A crash loop with a storm of resumes in each run kept silent devices](storms-keep-a-silent-device.md)

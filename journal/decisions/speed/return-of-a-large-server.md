@@ -36,7 +36,7 @@ The faster growth after a congestion changed no time there. Its gain after a pas
 | Finding | Change |
 | --- | --- |
 | Until the server was ready, each node left key exchanges a quarter of its threads. Only the leader loads and catches up. | A follower uses all of them. |
-| Once a second the core read and rewrote the record of each absent membership, and once more at its resume, unless handshakes were late in the budget's own queue. The faster budget would have exposed that for 47,000. | A second with 100 resumes and over 1,024 absent memberships counts as a delay of the resumes. |
+| Once a second the core read and rewrote the record of each absent membership, and once more at its resume, unless handshakes were late in the budget's own queue. The faster budget would have exposed that for 47,000. | A second with 100 resumes and over 1,024 absent memberships counts as a delay of the resumes, [once in a series of restarts](../../bugs/memberships/storms-keep-a-silent-device.md). |
 | After a long outage, the Go SDK's first TCP connection cancelled its other dials, and made their URLs overdue for the sweep. It dialled them again within 0.2 s. | A cancelled dial restores its URL's previous due time. |
 | A starved device made further dials while the answer to its first was unread: 2.3 sockets for each device on three cores. | It waits while a dial has unread input. |
 
