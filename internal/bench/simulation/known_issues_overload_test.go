@@ -31,3 +31,29 @@ func TestDevicesResumeInTimeAfterADiskLossUnderAPacketLimit(t *testing.T) {
 		}
 	})
 }
+
+// P6: the server states limits.MaxRedialInterval, which is also the period of its crashes. In the control the period is 4 s.
+func TestCrashLoopAtTheRedialIntervalEndsNoMembership(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		const downtime = time.Second
+		period := limits.MaxRedialInterval
+		if *omitsTrigger {
+			period -= downtime
+		}
+		pairs := f.joinPairs(100)
+		f.Servers[serverA].identity.Config.Limits.MaxPacketsPerSecond = 300
+		f.restartServer(serverA, nil)
+		time.Sleep(limits.LeaseDelay)
+		for range 16 {
+			crashedAt := time.Now()
+			f.Servers[serverA].Crash()
+			time.Sleep(downtime)
+			f.requireNoError(f.Servers[serverA].Start())
+			time.Sleep(period - time.Since(crashedAt))
+		}
+		f.waitUntil(time.Minute, verifyPairs(pairs))
+		for _, pair := range pairs {
+			f.requireSameMembership(pair...)
+		}
+	})
+}

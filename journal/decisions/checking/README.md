@@ -28,3 +28,4 @@
 | [fragments-and-leases-review](fragments-and-leases-review.md) | Review of fragmented turns, keep-alives that pass joins, the eviction of connections, and the checker's rules for bans |
 | [reproductions-after-the-fixes](reproductions-after-the-fixes.md) | Which independent reproductions pass, and the violations in their runs |
 | [slow-machines](slow-machines.md) | Slow cores, edges and disks, and short pauses, as faults of the simulation |
+| [restart-and-thin-link-review](restart-and-thin-link-review.md) | Review of repeated keys, the packet budget after a restart, and thin links |
