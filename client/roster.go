@@ -330,5 +330,6 @@ func (c *Call) publishRemoval(entry keyring.Member, reason pb.LeaveReason, depar
 	delete(c.membership.identities, entry.ID)
 	removed := c.membership.describeMember(entry)
 	c.recordDeparture(removed, reason, departureProof)
-	c.publishChange(RosterChange{Kind: MemberRemoved, Member: removed, Reason: reason})
+	// P3: a snapshot gives no reason, and also omits the members that have only expired.
+	c.publishChange(RosterChange{Kind: MemberRemoved, Member: removed, Reason: cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_OUT_OF_VIEW)})
 }

@@ -18,6 +18,22 @@ func newSummary(members ...*pb.Member) *pb.ServerMessage {
 	return &pb.ServerMessage{Body: &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: members, IsSummary: true, MemberCount: 9}}}
 }
 
+// A server that restarts during a cut omits the peer's members until the heal.
+func TestWholeSnapshotGivesNoFinalReason(t *testing.T) {
+	call := newOfflineCall(t)
+	var reasons []pb.LeaveReason
+	call.observer.RosterChanged = func(change RosterChange) {
+		if change.Kind == MemberRemoved {
+			reasons = append(reasons, change.Reason)
+		}
+	}
+	snapshot := &pb.ServerMessage{Body: &pb.ServerMessage_Snapshot{Snapshot: &pb.RosterSnapshot{Members: []*pb.Member{newOwnMember(call, false)}}}}
+	err := errors.Join(deliverMessage(call, newDelta(2, 1)), deliverMessage(call, snapshot))
+	if expected := []pb.LeaveReason{pb.LeaveReason_LEAVE_REASON_OUT_OF_VIEW}; err != nil || !slices.Equal(reasons, expected) {
+		t.Errorf("the removals have the reasons %v with the error %v, expected %v", reasons, err, expected)
+	}
+}
+
 // A sender that applied the confirmations of a partial roster would extend a key whose holder has left.
 func TestSenderRefusesASummary(t *testing.T) {
 	call := newOfflineCall(t)

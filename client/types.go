@@ -69,8 +69,8 @@ const (
 type RosterChange struct {
 	Kind   ChangeKind
 	Member Member
-	// Reason is set for MemberRemoved. It is UNSPECIFIED if the member left while the device was
-	// disconnected, and OUT_OF_VIEW if it has left a summary and may still be in the call.
+	// Reason is set for MemberRemoved. It is OUT_OF_VIEW if the member has left a summary, or the roster
+	// omits it after a reconnection or a failover. That member may have left the call, or may return.
 	Reason pb.LeaveReason
 }
 

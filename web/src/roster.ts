@@ -27,8 +27,8 @@ export interface Member {
 export type RosterChange =
   | { readonly kind: "added" | "updated"; readonly member: Member }
   /**
-   * `reason` is UNSPECIFIED if the member left while the device was disconnected, or if the device is rejoining. It is
-   * OUT_OF_VIEW if the member has left a summary, and may still be in the call.
+   * `reason` is OUT_OF_VIEW if the member has left a summary, the roster omits it after a reconnection or a failover, or
+   * the device is rejoining. That member may have left the call, or may return.
    */
   | { readonly kind: "removed"; readonly member: Member; readonly reason: LeaveReason };
 
@@ -210,7 +210,9 @@ export class Roster {
     this.#unverifiedRecords.delete(record);
     this.rejectedRecords.delete(record);
     record.identityFetch?.reject(new Error(`membership ${record.member.id} left the roster`));
-    this.#changes.push({ kind: "removed", member: record.member, reason });
+    // P3: a snapshot gives no reason, and also omits the members that have only expired.
+    const shownReason = reason === LeaveReason.UNSPECIFIED ? LeaveReason.OUT_OF_VIEW : reason;
+    this.#changes.push({ kind: "removed", member: record.member, reason: shownReason });
     // A resume reports only the members of the home server, since it cannot record the leave of another server's
     // member.
     const own = this.getMember(this.ownId);

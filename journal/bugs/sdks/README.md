@@ -65,3 +65,4 @@
 - [After a mute in a reconnection, LiveKit listed a microphone that sent nothing](livekit-lists-a-withdrawn-track.md)
 - [A timeout in the token function ended TypeScript's retried requests](token-timeout-ends-retried-requests.md)
 - [A summary's snapshot reported a former speaker as departed](summary-snapshot-reports-a-departure.md)
+- [A whole snapshot reported an expired member as departed](snapshot-reports-an-expired-member-as-departed.md)

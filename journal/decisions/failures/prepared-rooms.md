@@ -96,6 +96,6 @@ A suspension, an erasure or a comparison of rosters still waits for every room.
 
 - **Devices removed another server's live speakers with `UNSPECIFIED` after an overloaded failover.** The same random schedule repeated it, 730 times. Three voters shared half a core, and six of their leaders were killed or cut off,
   so the server was ready for about 3 s of the 35 s before. Its entries expired in the same seconds, as P2 requires. Two of the three printed examples were in the hall, whose summaries give that reason for any departure.
-  The third was between two devices of that server, and is not traced.
+  The third was between two devices of that server. A snapshot gave every omitted member that reason, which [is fixed](../../bugs/sdks/snapshot-reports-an-expired-member-as-departed.md). Why that member was omitted is not traced.
 - **A failover at 3% of a core** with 6,000 devices in 2,000 rooms. With only the new leader starved, another node took over, and there was no violation. With both remaining voters starved, the adoption took 4.6 s,
   but they then lost their majority for the rest of the run, and the peer expired their members.

@@ -44,6 +44,15 @@ test("a member that a snapshot lacks is reported, unless it is added again", () 
   assert.deepEqual(roster.departedPrefixes, [3n]);
 });
 
+test("a member that a whole snapshot lacks gets no final reason", () => {
+  const roster = new Roster(formatId(1), () => undefined);
+  for (const handle of [1, 2])
+    roster.setMember(formatId(handle), create(MemberSchema, { handle, userId: "@user:a.test" }));
+  roster.retainMembers(new Set([formatId(1)]), false);
+  const reasons = roster.takeChanges().flatMap((change) => (change.kind === "removed" ? change.reason : []));
+  assert.deepEqual(reasons, [LeaveReason.OUT_OF_VIEW]);
+});
+
 test("a member that a summary's snapshot lacks has not departed", () => {
   const roster = new Roster(formatId(1), () => undefined);
   for (const handle of [1, 2])

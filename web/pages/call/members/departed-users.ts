@@ -13,11 +13,12 @@ export class DepartedUsers {
   /** By user ID, oldest first. */
   readonly #names = new Map<string, string>();
 
-  applyChanges(changes: readonly RosterChange[]): void {
+  /** `isSummary` is that of the roster after `changes`. A summary also drops members that are still in the call. */
+  applyChanges(changes: readonly RosterChange[], isSummary: boolean): void {
     for (const change of changes) {
       const { member } = change;
       this.#names.delete(member.userId);
-      if (change.kind === "removed" && change.reason !== LeaveReason.OUT_OF_VIEW)
+      if (change.kind === "removed" && !(isSummary && change.reason === LeaveReason.OUT_OF_VIEW))
         this.#names.set(member.userId, getDisplayName(member));
     }
     for (const userId of this.#names.keys()) {

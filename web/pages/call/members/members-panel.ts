@@ -57,7 +57,7 @@ export class MembersPanel {
     });
     call.on("roster", (changes) => {
       this.#hasRosterChanged = true;
-      context.departedUsers.applyChanges(changes);
+      context.departedUsers.applyChanges(changes, call.getRosterSize().isSummary);
     });
   }
 
