@@ -42,12 +42,18 @@ func (e *Edge) DrainConnections(ctx context.Context, maxDuration time.Duration, 
 // ShedConnections closes the newest connections: as many as the budget could take back within interval, and at least the share that minShedShare
 // gives. Where packets are short, closing all at once loses half the closes, and lowers the budget of every node that shares the link.
 func (e *Edge) ShedConnections(interval time.Duration, cause error) {
-	sessions := e.listSessions()
+	e.shedSessions(e.listSessions(), interval, cause)
+}
+
+// shedSessions returns the sessions that it has closed.
+func (e *Edge) shedSessions(sessions []*session, interval time.Duration, cause error) (closed []*session) {
 	affordableCount := e.options.Budget.GetStatus().Rate * interval.Seconds() / budget.ResumePacketCount
 	count := int(math.Ceil(max(affordableCount, minShedShare*(interval.Seconds()/minShedInterval.Seconds())*float64(len(sessions)))))
-	for _, open := range sessions[max(len(sessions)-count, 0):] {
+	closed = sessions[max(len(sessions)-count, 0):]
+	for _, open := range closed {
 		open.closeConnection(cause)
 	}
+	return closed
 }
 
 // GetLoad returns the number of connections, and whether their writes wait or joins are shed.

@@ -62,6 +62,8 @@ type Options struct {
 	ShouldRedirectJoin func() bool
 	// ShouldRedirectHandshake, if set, reports whether this node lacks the CPU time for any joiner, and another node has it.
 	ShouldRedirectHandshake func() bool
+	// IsEvacuating, if set, reports whether this node sends its members to other nodes.
+	IsEvacuating func() bool
 	// InspectDevices describes the devices of a room on this node.
 	InspectDevices func(roomID string) *pb.NodeInspection
 	// IsDeviceListed reports whether a device is in a roster that this node has from the last leader.

@@ -163,7 +163,7 @@ func (l *admissionListener) sendRedialSignal(socket net.Conn) {
 // waitForBudget gives the slot of a dial that its device has given up to the next one.
 func (l *admissionListener) waitForBudget(ctx context.Context, socket net.Conn, class budget.Class, cpu semaphore) error {
 	var err error
-	if class == budget.Handshake && l.admitRedirect() {
+	if l.admitRedirect(class) {
 		l.options.Budget.Spend(handshakePacketCount)
 	} else {
 		err = l.options.Budget.Wait(ctx, class, handshakePacketCount)

@@ -296,6 +296,11 @@ func TestClassIsSelectedByMark(t *testing.T) {
 	}
 }
 
+func TestMarkedConnectionPassesTheBudgetOfAnEvacuatingNode(t *testing.T) {
+	h := startTCPHarness(t, 10, holdClass(budget.Resume, nil), func(options *Options) { options.IsEvacuating = func() bool { return true } })
+	checkResponse(t, h.sendInput(formatHealthRequest(h.issueMark())))
+}
+
 func TestRequestsDoNotWaitAmongJoiners(t *testing.T) {
 	h, selected := startClassRecorder(t)
 	for _, input := range []string{

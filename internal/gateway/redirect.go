@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -24,9 +25,12 @@ type redirectLimiter struct {
 	allowance clock.Allowance
 }
 
-// admitRedirect reports whether the handshake of a joiner may pass the budget's queue.
-func (g *Gateway) admitRedirect() bool {
-	if g.options.ShouldRedirectHandshake == nil || !g.options.ShouldRedirectHandshake() {
+// admitRedirect reports whether a handshake of class may pass the budget's queue. P6: that of a member does on a node
+// that closes its members' connections, since the budget of that node takes back only a few in each second.
+func (g *Gateway) admitRedirect(class budget.Class) bool {
+	isJoinerRedirected := class == budget.Handshake && g.options.ShouldRedirectHandshake != nil && g.options.ShouldRedirectHandshake()
+	isMemberRedirected := class == budget.Resume && g.options.IsEvacuating != nil && g.options.IsEvacuating()
+	if !isJoinerRedirected && !isMemberRedirected {
 		return false
 	}
 	g.redirects.mutex.Lock()

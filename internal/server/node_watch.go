@@ -8,6 +8,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -80,6 +81,7 @@ func (s *server) watchNode(ctx context.Context, local member) {
 	connectedAt, linkedAt, term := s.Clock.Now(), s.Clock.Now(), uint64(0)
 	stalls := stallDetector{stalledAt: s.Clock.Now().Add(-stallMemory)}
 	var endedRunDuration time.Duration
+	var evacuation edge.Evacuation
 	for polledAt := s.Clock.Now(); s.Clock.Sleep(ctx, nodePollInterval) == nil; polledAt = s.Clock.Now() {
 		now, status, probeWait := s.Clock.Now(), local.GetStatus(), s.nodes.probes.pollLongestWait()
 		current, runErr := s.peekRun()
@@ -120,9 +122,11 @@ func (s *server) watchNode(ctx context.Context, local member) {
 			s.edge.ShedConnections(nodePollInterval, errCutOff)
 		case now.Sub(linkedAt) >= unlinkedTimeout:
 			s.edge.ShedConnections(nodePollInterval, errUnlinked)
-		case isEvacuating || status.HasHealthyLeader && endedRunDuration >= cutOffTimeout:
-			// A starved node polls rarely.
+		case isEvacuating && measured.cause == causeStall || status.HasHealthyLeader && endedRunDuration >= cutOffTimeout:
 			s.edge.ShedConnections(min(now.Sub(polledAt), maxWaitWeight), errStalled)
+		case isEvacuating:
+			// A starved node polls rarely.
+			evacuation.ShedConnections(s.edge, min(now.Sub(polledAt), maxWaitWeight), errStalled)
 		}
 		// The requests and roster streams of a run that cannot stop would neither be answered nor fail.
 		if !s.hasEndedRun() {

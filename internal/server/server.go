@@ -201,6 +201,7 @@ func (s *server) serve(ctx context.Context) error {
 		ShouldRedirectHandshake: func() bool {
 			return s.nodes != nil && (s.nodes.isEvacuating.Load() || s.nodes.steering.hasRedirectTarget.Load() && packets.IsCPUExhausted())
 		},
+		IsEvacuating:   func() bool { return s.nodes != nil && s.nodes.isEvacuating.Load() },
 		IsFollowing:    func() bool { return s.nodes != nil && s.getNodeStatus().HasHealthyLeader },
 		InspectDevices: edge.Inspector{Edge: s.edge}.InspectDevices,
 		IsDeviceListed: s.edge.IsDeviceListed,

@@ -92,6 +92,25 @@ func TestStarvedNodeLeavesItsWorkToTheOthers(t *testing.T) {
 	}
 }
 
+// P5, P6: a slow node serves a device better than none does.
+func TestStarvedNodeKeepsADeviceThatReachesNoOther(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		var joinCount atomic.Int32
+		resident := f.startDevice(deviceOptions{nodeIndex: 1, id: "resident", onJoinSent: func() { joinCount.Add(1) }}).waitJoined()
+		f.Network.Cut(resident.hostName, f.nodes[0].Name)
+		f.Network.Cut(resident.hostName, f.nodes[2].Name)
+		defer f.nodes[1].BeginSlowness(starvation)()
+		time.Sleep(limits.LeaseDelay)
+		f.requireNoError(f.verifyProblem(f.nodes[2], "its machine gives it too little CPU time", f.nodes[1]))
+		members, settledJoinCount := append(slices.Clone(f.devices), resident), joinCount.Load()
+		f.requireMediaDuringRotations(2*limits.LeaseDelay, members...)
+		if count := joinCount.Load() - settledJoinCount; count != 0 {
+			f.Errorf("the device has sent %d further Joins, expected none", count)
+		}
+		f.requireSameMembership(members...)
+	})
+}
+
 func TestLeaderWithASlowDiskYields(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		f.startSteadyWrites()

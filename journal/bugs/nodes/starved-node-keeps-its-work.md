@@ -20,4 +20,4 @@ never got the `Welcome` with the other URLs. Up to 50 such handshakes a second n
 | The follower with the fsync of 1.5 s still disconnected 25 devices a second, which had joined there by chance | It counted as cut off, although its edge had a link to the leader | It keeps its devices while that link is up, until it has waited 6 s for one fsync | `TestFollowerWithASlowFsyncKeepsItsDevices` |
 | A node that ran for 20 ms in every 500 needed over 10 s to close its connections, and a leave took 8 s | It closed a tenth at each poll, and polled twice a second | The share follows the elapsed time | `TestShedConnectionsClosesAGreaterShareAfterALongerInterval` |
 
-**Cost.** A redirected joiner makes a second handshake. A device that reaches only the slow node is disconnected again and again, and keeps its lease by its resumes.
+**Cost.** A redirected joiner makes a second handshake. A device that reaches only the slow node [is disconnected twice](slow-node-ends-memberships.md).
