@@ -15,8 +15,9 @@ The leases of 76 of its 170 devices expired (P6). Before the evacuation existed,
 | With it | 76 | 1,429 | Until the repair |
 | Only sparing a device that was closed twice | 88 | 1,082 | Until the repair |
 | Also passing the budget | 0 | 346 | 28 s |
+| The same, beside other load on its three cores | 0 | 615 | Until the repair |
 
-**What remains.** Those devices are muted for up to about 15 s, until all have returned twice. Behind a load balancer without affinity or health check, three slow nodes of five muted a few for 12 s.
+**What remains.** Some of those devices are muted for 15 s or more, until all have returned twice. Behind a load balancer without affinity or health check, three slow nodes of five muted a few for 12 s.
 A move, which opens the new connection first, would avoid that, but exists only for small calls.
 
 **Cost.** A device that returns twice by chance stays on the slow node, until its own heartbeats time out.
