@@ -29,3 +29,4 @@
 | [reproductions-after-the-fixes](reproductions-after-the-fixes.md) | Which independent reproductions pass, and the violations in their runs |
 | [slow-machines](slow-machines.md) | Slow cores, edges and disks, and short pauses, as faults of the simulation |
 | [restart-and-thin-link-review](restart-and-thin-link-review.md) | Review of repeated keys, the packet budget after a restart, and thin links |
+| [takeover-review](takeover-review.md) | Review of prepared rooms and slow nodes, with a rolling upgrade and a rollback |
