@@ -385,7 +385,7 @@ const (
 	LeaveReason_LEAVE_REASON_ACCESS_REVOKED LeaveReason = 7
 	// The home server's renewals stopped. Never stored: the membership returns with the renewals.
 	LeaveReason_LEAVE_REASON_ENTRY_EXPIRED LeaveReason = 8
-	// Only in a device's summary roster: the member is no longer a sender or a moderator. It may still be in the call.
+	// Only in a device's roster: the member has left its summary, or the SDK has a snapshot that omits it. It may still be in the call.
 	LeaveReason_LEAVE_REASON_OUT_OF_VIEW LeaveReason = 9
 )
 

@@ -1161,7 +1161,7 @@ export enum LeaveReason {
   ENTRY_EXPIRED = 8,
 
   /**
-   * Only in a device's summary roster: the member is no longer a sender or a moderator. It may still be in the call.
+   * Only in a device's roster: the member has left its summary, or the SDK has a snapshot that omits it. It may still be in the call.
    *
    * @generated from enum value: LEAVE_REASON_OUT_OF_VIEW = 9;
    */
