@@ -15,7 +15,8 @@ func (d *Device) RecordConnect(now time.Duration) {
 
 // RecordSnapshot records that the home server answered a join or a resume with the roster.
 func (d *Device) RecordSnapshot(now time.Duration) {
-	d.updateMembership(func(_ *Call, m *membership) {
+	d.updateMembership(func(c *Call, m *membership) {
+		c.confirmAdmission(m)
 		m.acceptedAt = max(m.acceptedAt, d.connectedAt)
 		d.measureReattachment(m, now)
 	})
@@ -56,7 +57,7 @@ func (d *Device) RecordJoinDeferral(now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	m := d.current.Load()
-	if m != nil && m.joinAcknowledgedAt.load() != never {
+	if m != nil && m.isAdmitted {
 		return
 	}
 	switch {
@@ -86,6 +87,14 @@ func (c *Call) canEnterRoom(home int, at time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// confirmAdmission takes a roster or a receipt of m, after which no retry hint excuses anything. It needs c.mutex.
+func (c *Call) confirmAdmission(m *membership) {
+	m.isAdmitted = true
+	if m.admittedAt.load() == never {
+		c.admitJoin(m, m.lastRequestedAt)
+	}
 }
 
 // admitJoin starts P5's 10 s for a request at now. It needs c.mutex.

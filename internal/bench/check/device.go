@@ -236,9 +236,7 @@ func (d *Device) updateMembership(update func(*Call, *membership)) {
 func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
 		m.joinAcknowledgedAt.storeMin(now)
-		if m.admittedAt.load() == never {
-			c.admitJoin(m, m.lastRequestedAt)
-		}
+		c.confirmAdmission(m)
 		m.settlesAt.storeMin(now + decryptabilityLimit)
 		c.invalidateSettledSet()
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()

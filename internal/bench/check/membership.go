@@ -35,7 +35,7 @@ type membership struct {
 	join     atomic.Pointer[joinProgress] // nil once the join is measured
 
 	// These are written under Call.mutex.
-	// admittedAt is requestedAt, unless the join is shed. It is then never until the acknowledgement, and the
+	// admittedAt is requestedAt, unless the join is shed. It is then never until isAdmitted is set, and the
 	// last request from there on.
 	admittedAt         atomicTime
 	leftAt             atomicTime // when the leave was recorded
@@ -47,6 +47,8 @@ type membership struct {
 	lockedOutAt atomicTime
 
 	// Call.mutex guards the rest.
+	// isAdmitted is set by the device's first roster or receipt.
+	isAdmitted          bool
 	isJoinMirrored      bool
 	lastRequestedAt     time.Duration
 	leaveAcknowledgedAt time.Duration

@@ -40,3 +40,74 @@ func TestShedRejoinMustCompleteByTheEndOfTheRun(t *testing.T) {
 		t.Errorf("got %d shed joins, expected 1", report.ShedJoinCount)
 	}
 }
+
+// shedRejoin ends bob's lease in a cut, and has his rejoin shed at 61 s. The retry at 75 s has no answer yet.
+func shedRejoin(h *history) {
+	h.advanceTo(41)
+	h.expireLease(h.bob)
+	h.advanceTo(61)
+	h.bob.id = MembershipID{4}
+	h.bob.RecordJoinRequest(h.now, h.bob.id, true)
+	h.bob.RecordJoinDeferral(h.now)
+	h.advanceTo(75)
+	h.bob.RecordJoinRequest(h.now, h.bob.id, true)
+	h.bob.nextKeepAliveAt = h.now
+}
+
+func TestShedRejoinExcusesNoAdmittedMember(t *testing.T) {
+	giveRoster := func(h *history) {
+		h.bob.isListening = true
+		for id := range h.rosters[1] {
+			h.bob.RecordRosterAddition(h.now, id)
+		}
+		h.bob.RecordSnapshot(h.now)
+	}
+	admissions := map[string]func(*history){
+		"receipt":      func(h *history) { h.bob.RecordJoinReceipt(h.now, h.newReceipt()) },
+		"late receipt": func(*history) {},
+		"shed again":   func(h *history) { h.bob.RecordJoinDeferral(h.now) },
+		"repeated join": func(h *history) {
+			h.advanceTo(80)
+			h.bob.RecordJoinRequest(h.now, h.bob.id, true)
+			h.bob.RecordJoinReceipt(h.now, h.newReceipt())
+		},
+	}
+	faults := map[Rule]func(*history){
+		RuleKeyMissing: func(h *history) {
+			h.rotate(h.alice, newKeyIndex(3, 0), h.carol)
+			h.alice.sendFrame(h.now, h.now, newKeyIndex(3, 0))
+		},
+		RuleFrameWithheld:  func(h *history) { h.bob.RecordFrameWithheld(h.now) },
+		RuleWrongfulLeave:  func(h *history) { h.expireLease(h.bob) },
+		RuleWrongfulExpiry: func(h *history) { h.changeRosters(h.bob, entryExpired, 2) },
+		RuleMemberMissing: func(h *history) {
+			h.bob.isListening = false
+			h.join("dave", 1)
+			h.advanceTo(96)
+			h.bob.RecordRosterAddition(h.now, h.participants[3].id)
+		},
+		"": func(*history) {},
+	}
+	for name, admit := range admissions {
+		for rule, plantFault := range faults {
+			t.Run(name+"/"+string(rule), func(t *testing.T) {
+				h := newHistory(t, newFault(Isolate, 21, 60, 1))
+				shedRejoin(h)
+				giveRoster(h)
+				h.changeRosters(h.bob, added)
+				admit(h)
+				for _, sender := range h.participants {
+					h.rotate(sender, newKeyIndex(2, 0), h.participants...)
+				}
+				h.advanceTo(85.5)
+				plantFault(h)
+				h.bob.RecordJoinReceipt(h.now, h.newReceipt())
+				if report := h.finish(); rule == "" {
+					expectRules(t, report)
+				} else if report.ViolationsByRule[rule] == 0 {
+					t.Errorf("the broken rules are %v, expected %s", report.ViolationsByRule, rule)
+				}
+			})
+		}
+	}
+}
