@@ -20,6 +20,8 @@ type EdgeLink struct {
 	// feedback is nil, or the argument of SetFeedback.
 	feedback     atomic.Pointer[edgeFeedback]
 	handledCount atomic.Uint64
+	// acknowledgedAt is the clock.Time of the last acknowledgement.
+	acknowledgedAt atomic.Int64
 }
 
 type edgeFeedback struct {
@@ -84,8 +86,11 @@ func (l *EdgeLink) applyWaitingKeepAlives(batch *pb.EdgeBatch, convertTime func(
 // acknowledgeRequests opens the edge's window, unless the open batch is full or peers go first. Each finalisation calls it again.
 // A join that waits for its room or for its commit occupies no part of that window. It needs no iteration.
 func (l *EdgeLink) acknowledgeRequests() {
-	e := l.engine
-	if feedback := l.feedback.Load(); feedback != nil && !e.batchLimit.isFull() && !e.peerPriority.isDelaying(e.options.Clock.Now()) {
+	e, now := l.engine, l.engine.options.Clock.Now()
+	// The requests of other edges extend the delay, and an edge of release 0.4 never waits for it.
+	isDelayed := e.peerPriority.isDelaying(now) && now.Sub(clock.Time(l.acknowledgedAt.Load())) < maxAcknowledgementDelay
+	if feedback := l.feedback.Load(); feedback != nil && !e.batchLimit.isFull() && !isDelayed {
+		l.acknowledgedAt.Store(int64(now))
 		feedback.acknowledgeRequests(l.handledCount.Load())
 	}
 }

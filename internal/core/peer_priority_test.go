@@ -59,3 +59,60 @@ func TestLatePeerWithoutABacklogDelaysNoRequest(t *testing.T) {
 		}
 	})
 }
+
+// A follower of release 0.4 has no window, so its joins and updates renew the delay without an end.
+func TestRequestsOfAnotherEdgeDelayAnAcknowledgementOnlyUpToTheLimit(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		e := f.servers["a"].engine
+		link := e.AttachEdge(nil, func(*pb.CoreBatch) {})
+		var acknowledgedCount atomic.Uint64
+		link.SetFeedback(func() *pb.EdgeBatch { return nil }, acknowledgedCount.Store)
+		const stepDuration = 50 * time.Millisecond
+		applyStep := func(inputs ...*pb.SessionInput) {
+			err := e.stage(func() error {
+				e.peerPriority.observeMessage("b", e.loop.Now.Add(-latePeerWait), e.loop.Now)
+				e.peerPriority.chargeRequest(e.loop.Now.Add(-2*stepDuration), e.options.Clock, false)
+				return nil
+			})
+			if err == nil {
+				err = link.ApplyBatch(&pb.EdgeBatch{Inputs: inputs}, func(at clock.Time) clock.Time { return at })
+			}
+			if err != nil {
+				f.t.Fatal(err)
+			}
+		}
+		for count := uint64(1); count <= 3; count++ {
+			applyStep(&pb.SessionInput{Session: 1, Body: &pb.SessionInput_Request{Request: &pb.ClientMessage{Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{}}}}})
+			if count > 1 && acknowledgedCount.Load() == count {
+				f.t.Errorf("request %d was acknowledged at once, expected a delay for the late peer", count)
+			}
+			for range maxAcknowledgementDelay / stepDuration {
+				time.Sleep(stepDuration)
+				applyStep()
+			}
+			if actual := acknowledgedCount.Load(); actual != count {
+				f.t.Fatalf("%d requests are acknowledged after %v, expected %d", actual, maxAcknowledgementDelay, count)
+			}
+		}
+	})
+}
+
+func TestLatePeersShareTheTimeWithJoinsAndUpdates(t *testing.T) {
+	const requestDuration = 10 * time.Millisecond
+	for peerNames, expected := range map[string]time.Duration{"": 0, "b": requestDuration, "bcd": 9 * requestDuration, "bcdefghijk": maxAcknowledgementDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			var priority peerPriority
+			timeSource := clock.NewRuntime()
+			time.Sleep(time.Second)
+			startedAt := timeSource.Now()
+			for _, name := range peerNames {
+				priority.observeMessage(string(name), startedAt.Add(-latePeerWait), startedAt)
+			}
+			time.Sleep(requestDuration)
+			priority.chargeRequest(startedAt, timeSource, false)
+			if endsAt := timeSource.Now().Add(expected); priority.isDelaying(endsAt) || expected > 0 && !priority.isDelaying(endsAt-1) {
+				t.Errorf("with the late peers %q, the delay ends at %v, expected %v", peerNames, priority.delayedUntil.Load(), endsAt)
+			}
+		})
+	}
+}
