@@ -9,6 +9,7 @@
 package budget
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -71,6 +72,8 @@ const (
 	// multiplied by the rate.
 	burstDuration   = 20 * time.Millisecond
 	maxDebtDuration = 200 * time.Millisecond
+	// maxRequestLateness is the delay of a dispatcher that costs Request none of its minimum share. That burst fits the bucket.
+	maxRequestLateness = 500 * time.Millisecond
 	// dispatchInterval is how often queued tasks are reconsidered.
 	dispatchInterval = 2 * time.Millisecond
 	// A dispatcher starts another after each dispatchGroupSize tasks, since one thread makes only 25,000 writes a second.
@@ -239,8 +242,13 @@ func (b *Budget) admitTask(class Class, first queuedTask, now clock.Time) (isAdm
 // It spaces tasks evenly, because a host that is short of packets would lose a burst.
 func (b *Budget) takeGuaranteedShare(class Class, first queuedTask, now clock.Time) (isAdmitted bool) {
 	own := &b.queues[class]
-	spacing := time.Duration(first.cost / (minShares[class] * b.controller.rate) * float64(time.Second))
-	if class.isUnmarkedHandshake() && b.isCPUExhausted() {
+	rate, isCPUShort := b.controller.rate, b.isCPUExhausted()
+	// A shortage of CPU time lowers the rate in order to merge writes, which must not delay a moderator's connection.
+	if class == Request && b.controller.shortage == CPUShortage && b.cpu.usage.Capacity > 0 {
+		rate, isCPUShort = max(rate, cmp.Or(b.controller.knownRate, b.controller.ceiling)), true
+	}
+	spacing := time.Duration(first.cost / (minShares[class] * rate) * float64(time.Second))
+	if class.isUnmarkedHandshake() && isCPUShort {
 		spacing = max(spacing, b.cpu.getAdmissionSpacing(minShares[class]))
 	}
 	// A task that has only just arrived waits for its spacing, so a short queue cannot bypass the budget.
@@ -248,7 +256,11 @@ func (b *Budget) takeGuaranteedShare(class Class, first queuedTask, now clock.Ti
 	if now < dueAt {
 		return false
 	}
-	own.guaranteedAt = max(dueAt, now.Add(-burstDuration))
+	maxLateness := burstDuration
+	if class == Request {
+		maxLateness = maxRequestLateness
+	}
+	own.guaranteedAt = max(dueAt, now.Add(-maxLateness))
 	return true
 }
 

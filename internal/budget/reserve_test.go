@@ -98,3 +98,35 @@ func TestExhaustedCPUSlowsOnlyUnmarkedHandshakesAndOnlyWithoutAbsentDevices(t *t
 		})
 	}
 }
+
+// A starved process has the least rate, has no spare tokens, and dispatches late.
+func TestRequestsKeepTheirShareOfAStarvedProcess(t *testing.T) {
+	const dispatchDelay, duration = 300 * time.Millisecond, 6 * time.Second
+	for name, test := range map[string]struct {
+		shortage                 Shortage
+		knownRate, expectedCount float64
+	}{
+		"no packet limit":         {CPUShortage, 0, 180},
+		"an earlier packet limit": {CPUShortage, 1000, 45},
+		"a present packet limit":  {PacketShortage, 1000, 9},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := New(Options{Clock: clock.NewRuntime()})
+			b.cpu.usage.Capacity, b.cpu.balance = 1, -maxCPUDebt
+			b.controller.rate, b.controller.shortage, b.controller.knownRate = minRate, test.shortage, test.knownRate
+			b.dispatcherCount = 1000 // The test is the only dispatcher.
+			for range 1000 {
+				b.Submit(Request, 4, waiter{t.Context(), make(chan struct{})}, b.options.Clock.Now())
+			}
+			admittedCount := 0.0
+			for range duration / dispatchDelay {
+				for time.Sleep(dispatchDelay); b.takeTask() != nil; {
+					admittedCount++
+				}
+			}
+			if admittedCount < test.expectedCount-1 || admittedCount > test.expectedCount {
+				t.Errorf("%s: %v requests passed in %v, expected %v", name, admittedCount, duration, test.expectedCount)
+			}
+		})
+	}
+}
