@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/budget"
@@ -31,6 +32,9 @@ const (
 	minRedialSignalDelay = time.Second
 	// maxFirstInputSize holds a browser's TLS hello or request.
 	maxFirstInputSize = 4096
+	// promptRequestSpacing lets a moderator's connection pass the joiners' wait for a thread, which lasts seconds on a starved
+	// process. Such handshakes then take at most about 3% of a core from the resumes.
+	promptRequestSpacing = time.Second / 30
 )
 
 // Budget is the part of budget.Budget that paces handshakes and heartbeats.
@@ -51,6 +55,9 @@ type admissionListener struct {
 	ctx      context.Context
 	admitted chan net.Conn
 	failures chan error
+
+	promptRequestMutex sync.Mutex // guards promptRequests
+	promptRequests     clock.Allowance
 }
 
 // startAdmissionListener closes the waiting connections when ctx ends. The caller must then close listener.
@@ -168,7 +175,7 @@ func (l *admissionListener) waitForBudget(ctx context.Context, socket net.Conn, 
 	} else {
 		err = l.options.Budget.Wait(ctx, class, handshakePacketCount)
 	}
-	if err == nil {
+	if err == nil && (class != budget.Request || !l.admitPromptRequest()) {
 		err = cpu.waitForIdleThread(ctx, l.cpu.keyExchanges)
 	}
 	// A wait has ended the delay of acknowledgements.
@@ -178,6 +185,13 @@ func (l *admissionListener) waitForBudget(ctx context.Context, socket net.Conn, 
 		return errAbandoned
 	}
 	return err
+}
+
+// admitPromptRequest counts one API handshake that does not wait for an idle thread, or reports false without counting.
+func (l *admissionListener) admitPromptRequest() bool {
+	l.promptRequestMutex.Lock()
+	defer l.promptRequestMutex.Unlock()
+	return l.promptRequests.TrySpend(l.options.Clock.Now(), promptRequestSpacing, time.Second)
 }
 
 // isAbandoned is false without TLS, because a plain HTTP client may close its side and still read the answer.

@@ -366,3 +366,13 @@ func TestJoinersAtAMembersAddressDoNotSpendTheBudgetOfItsMark(t *testing.T) {
 		t.Errorf("markedConnections is %d, expected %d", count, expected)
 	}
 }
+
+func TestFewRequestsDoNotWaitForTheThreadsOfJoiners(t *testing.T) {
+	h := startTCPHarness(t, 100, holdClass(budget.Redial, nil))
+	for range cap(h.gateway.cpu.unmarkedHandshakes) {
+		h.gateway.cpu.unmarkedHandshakes.acquire()
+	}
+	for range 10 {
+		checkResponse(t, h.sendInput(formatHealthRequest("")))
+	}
+}
