@@ -70,8 +70,9 @@ func TestRequestsOfAnotherEdgeDelayAnAcknowledgementOnlyUpToTheLimit(t *testing.
 		const stepDuration = 50 * time.Millisecond
 		applyStep := func(inputs ...*pb.SessionInput) {
 			err := e.stage(func() error {
-				e.peerPriority.observeMessage("b", e.loop.Now.Add(-latePeerWait), e.loop.Now)
-				e.peerPriority.chargeRequest(e.loop.Now.Add(-2*stepDuration), e.options.Clock, false)
+				for range 2 * stepDuration / mirrorPacingInterval {
+					e.peerPriority.chargeRequest(e.loop.Now, e.options.Clock, true)
+				}
 				return nil
 			})
 			if err == nil {
@@ -84,7 +85,7 @@ func TestRequestsOfAnotherEdgeDelayAnAcknowledgementOnlyUpToTheLimit(t *testing.
 		for count := uint64(1); count <= 3; count++ {
 			applyStep(&pb.SessionInput{Session: 1, Body: &pb.SessionInput_Request{Request: &pb.ClientMessage{Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{}}}}})
 			if count > 1 && acknowledgedCount.Load() == count {
-				f.t.Errorf("request %d was acknowledged at once, expected a delay for the late peer", count)
+				f.t.Errorf("request %d was acknowledged at once, expected a delay for the mirrors", count)
 			}
 			for range maxAcknowledgementDelay / stepDuration {
 				time.Sleep(stepDuration)

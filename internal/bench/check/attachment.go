@@ -15,8 +15,8 @@ func (d *Device) RecordConnect(now time.Duration) {
 
 // RecordSnapshot records that the home server answered a join or a resume with the roster.
 func (d *Device) RecordSnapshot(now time.Duration) {
-	d.updateMembership(func(c *Call, m *membership) {
-		c.confirmAdmission(m)
+	d.updateMembership(func(_ *Call, m *membership) {
+		m.confirmAdmission()
 		m.acceptedAt = max(m.acceptedAt, d.connectedAt)
 		d.measureReattachment(m, now)
 	})
@@ -89,11 +89,11 @@ func (c *Call) canEnterRoom(home int, at time.Duration) bool {
 	return false
 }
 
-// confirmAdmission takes a roster or a receipt of m, after which no retry hint excuses anything. It needs c.mutex.
-func (c *Call) confirmAdmission(m *membership) {
+// confirmAdmission takes a roster or a receipt of m, after which no retry hint excuses anything. It needs Call.mutex.
+func (m *membership) confirmAdmission() {
 	m.isAdmitted = true
 	if m.admittedAt.load() == never {
-		c.admitJoin(m, m.lastRequestedAt)
+		m.device.call.admitJoin(m, m.lastRequestedAt)
 	}
 }
 

@@ -236,7 +236,7 @@ func (d *Device) updateMembership(update func(*Call, *membership)) {
 func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
 		m.joinAcknowledgedAt.storeMin(now)
-		c.confirmAdmission(m)
+		m.confirmAdmission()
 		m.settlesAt.storeMin(now + decryptabilityLimit)
 		c.invalidateSettledSet()
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()

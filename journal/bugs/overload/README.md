@@ -28,6 +28,8 @@
 - [A member's lease fired while its resume waited behind joins](resume-behind-joins.md)
 - [Renewals waited behind a server's own joins and updates](renewals-behind-local-requests.md)
 - [A repeated join was shed after a restart, and its membership expired](repeated-join-is-shed.md)
+- [A starved server refused a moderator's connections](moderator-waits-among-joiners.md)
+- [One edge's requests could withhold the others' acknowledgements without an end](acknowledgements-delayed-without-end.md)
 - [Waiting joiners took the connections of members](waiting-joiners-hold-descriptors.md)
 - [One account's guests used up a node's connections](guests-use-up-the-connections.md)
 - [A starved node at its connection limit evicted members whose resumes it had received](resume-is-evicted-as-idle.md)

@@ -26,6 +26,7 @@
 | [rights-review](rights-review.md) | A review of final reasons, ended rights, closed notices and shares, and the tests that they changed |
 | [backlog-and-copies-review](backlog-and-copies-review.md) | Review of backlogs, slow disks, panics, two copies of a server, and the refusal of release 0.3 |
 | [fragments-and-leases-review](fragments-and-leases-review.md) | Review of fragmented turns, keep-alives that pass joins, the eviction of connections, and the checker's rules for bans |
+| [request-window-review](request-window-review.md) | Review of the request window, the priority of late peers, and the checker's rule for a shed rejoin |
 | [reproductions-after-the-fixes](reproductions-after-the-fixes.md) | Which independent reproductions pass, and the violations in their runs |
 | [slow-machines](slow-machines.md) | Slow cores, edges and disks, and short pauses, as faults of the simulation |
 | [restart-and-thin-link-review](restart-and-thin-link-review.md) | Review of repeated keys, the packet budget after a restart, and thin links |

@@ -14,7 +14,8 @@ as the last commit needed 300 ms for, beyond the duration of a small commit. So 
 
 **Late peers.** On separate machines, 47,000 rejoins shared the loop equally with the catch-up of six peers. Their renewals waited 10 to 15 s, so admitted members had no keys. The loop was only 57 to 72% busy, on a machine
 that was 80% busy, so a priority within the loop would not have sufficed. While `n` peers' messages wait over 0.5 s, each join or update now delays the acknowledgements by `n²` times its own duration, up to 0.5 s. That frees the rest
-of a join's CPU time too. One flooding peer halves the joins at worst, and no number of peers stops them.
+of a join's CPU time too. By this rule one flooding peer halves the joins at worst, and no number of peers stops them.
+The reserve of CPU time [still can](../../../test/known-issues/flooding-peer-stops-joins/README.md).
 
 | Rejected | Why |
 | --- | --- |
@@ -45,7 +46,7 @@ These are real processes, on one shared machine and run once unless the row says
 | 4,000 such devices, leader on 0.15 cores, without the limit on batches | 555 devices dialled again because their keep-alives had no answer |
 | The same with it, five runs | None did. In the run that logged them, commits took at most 1.0 s. The run with a profile and heap dumps had six commits of 2 to 4 s, which were not traced |
 
-In the starved runs a moderator's request took up to 10 s. Its errors were those of a node that answered no health check, so the likely cause is the packet budget's queue for API connections.
+In the starved runs a moderator's request took up to 10 s. Its connection [waited in two queues](../../bugs/overload/moderator-waits-among-joiners.md).
 
 **Cost.** `BenchmarkJoinRate` with three nodes, alternately on 8 shared cores: 5,262, 5,630 and 6,085 joins a second with the window, and 5,833, 6,953 and 5,158 without. The mean is 5% lower, which is within the runs' spread.
 That machine cannot show 12,000 a second, so only `TestWindowDoesNotLimitACoreThatKeepsUp` does, with a model of the core and a round trip of 10 ms.
