@@ -276,3 +276,33 @@ func TestMovedJoinerAgreesWithItsServerOnACutOffPeer(t *testing.T) {
 		}
 	})
 }
+
+// P3: each renewal of server B is outdated by its own commit, but its leaves arrive as soon as they are recorded.
+func TestJoinerAgreesWithItsServerOnAPeerWithSlowCommits(t *testing.T) {
+	for syncDelay := 3 * time.Second; syncDelay <= 6*time.Second; syncDelay += time.Second {
+		for joinDelay := 2 * syncDelay; joinDelay < 3*syncDelay; joinDelay += 1500 * time.Millisecond {
+			t.Run(fmt.Sprint(syncDelay, "/", joinDelay), func(t *testing.T) {
+				simulateRoom(t, 2, func(f *fixture) {
+					log := &additionLog{fixture: f, leftAt: map[string]time.Time{}}
+					a, b := f.join(serverA, "a"), f.startDevice(deviceOptions{server: serverB, id: "b", onChange: log.recordRemoval}).waitJoined()
+					leaver := f.join(serverB, "leaver")
+					f.waitUntil(5*time.Second, f.verifyCall(a, b, leaver))
+					f.Servers[serverB].SetSyncDelay(syncDelay)
+					f.runUntilCleanup(func(ctx context.Context) { _, _ = leaver.Leave(ctx) }) // The receipt waits for the slow disk.
+					var joiner *device
+					for elapsed := time.Duration(0); elapsed < joinDelay+limits.ConvergenceTimeout; elapsed += 500 * time.Millisecond {
+						f.runUntilCleanup(func(ctx context.Context) { _, _ = a.Update(ctx, true, fmt.Append(nil, elapsed)) }) // Server B commits each. A later one may replace it.
+						if elapsed == joinDelay {
+							joiner = log.startReader(deviceOptions{id: "joiner"})
+						}
+						time.Sleep(500 * time.Millisecond)
+					}
+					if listed := joiner.listRoster(); !slices.Contains(listed, b.id) {
+						f.Errorf("the joiner has %v and device a has %v, expected device b in both", listed, a.listRoster())
+					}
+					f.Servers[serverB].SetSyncDelay(0)
+				})
+			})
+		}
+	}
+}

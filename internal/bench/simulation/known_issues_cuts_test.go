@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -66,6 +67,21 @@ func TestStreamThatIsAnsweredJustAfterAHealListsNoLeaver(t *testing.T) {
 		defer time.AfterFunc(limits.RecoveryTimeout-time.Millisecond, f.Network.HealAll).Stop()
 		if slices.Contains(f.listWatchedDevices(serverA), "leaver") {
 			f.Error("the new stream lists the leaver")
+		}
+	})
+}
+
+// P3: server A applies the events of server B ever later, but keeps its members.
+func TestJoinerAgreesWithAServerThatIsBehind(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.waitUntil(5*time.Second, f.verifyCall(a, b))
+		f.Servers[serverA].SetReplicationRate(20, federation.LaneEvents)
+		time.Sleep(limits.ConvergenceTimeout)
+		joiner := f.join(serverA, "joiner")
+		time.Sleep(limits.ConvergenceTimeout)
+		if slices.Contains(a.listRoster(), b.id) && !slices.Contains(joiner.listRoster(), b.id) {
+			f.Error("the joiner lacks a member that an earlier device of its server has")
 		}
 	})
 }

@@ -12,6 +12,9 @@ import (
 // A reader gains a member only on recent evidence that it has not left, which is checked at the write (P3). This file dates
 // that evidence. See journal/decisions/failures/addition-age.md.
 
+// maxTimelyCommitDelay is the age at which a renewal must be sent, or it is outdated before the next one.
+const maxTimelyCommitDelay = limits.MaxAdditionAge - limits.RenewalInterval
+
 // LinkSample is the state of a peer's link at one tick. It is zero without a link.
 type LinkSample struct {
 	RoundTrip time.Duration
@@ -27,9 +30,16 @@ type linkActivity struct {
 	consumedCost int64
 	// receivedAt is the last tick at which a message was waiting or had been consumed.
 	receivedAt clock.Time
+	// hasSlowCommits is set if the peer's own commit delayed its last renewal, and no queue did. Its leaves then arrive as they are recorded.
+	hasSlowCommits bool
 }
 
-// UpdateCutOff decides, at each tick, whether a timely renewal of p is still to be expected. A peer whose renewals are only late is not cut off.
+// recordRenewal follows a renewal that states confirmedAt, and was sent at sentAt.
+func (a *linkActivity) recordRenewal(confirmedAt, sentAt, now clock.Time) {
+	a.hasSlowCommits = sentAt.Sub(confirmedAt) > maxTimelyCommitDelay && now.Sub(sentAt) <= outageThreshold
+}
+
+// UpdateCutOff decides, at each tick, whether a timely renewal of p is still to be expected. A peer whose renewals wait in a queue is not cut off.
 func (p *Peer) UpdateCutOff(outages *roomsync.Outages, sample LinkSample, now clock.Time) {
 	link := &p.activity
 	if sample.RoundTrip > 0 {
@@ -45,7 +55,8 @@ func (p *Peer) UpdateCutOff(outages *roomsync.Outages, sample LinkSample, now cl
 		heardAt = max(heardAt, link.receivedAt)
 	}
 	hasListened := now.Sub(outages.GetEndTime()) >= roomsync.AnswerTimeout || !p.isLinked && outages.IsSilent(p.Name, false, now)
-	p.isCutOff = hasListened && now.Sub(heardAt) > limits.MaxAdditionAge || link.minRoundTrip > outageThreshold
+	isCommitting := link.hasSlowCommits && link.receivedAt.Sub(p.heardAt) <= limits.RenewalInterval // Later messages may be part of a backlog.
+	p.isCutOff = hasListened && (now.Sub(heardAt) > limits.MaxAdditionAge || isCommitting) || link.minRoundTrip > outageThreshold
 }
 
 // GetEvidenceTime returns the time up to which the room has every leave of o. With acceptsCutOff, the present state counts as

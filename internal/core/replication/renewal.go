@@ -156,6 +156,7 @@ func (m *Machine) HandleRenewal(p *Peer, renewal *pb.Renewal, kind RenewalKind, 
 		p.renewedIncarnation, p.logIndex = p.incarnation, renewal.LogIndex
 	}
 	confirmedAt := dating.ConvertTime(clock.Time(renewal.AsOfUs))
+	p.activity.recordRenewal(confirmedAt, dating.WrittenAt, m.now)
 	signed := renewal.SignedRenewal
 	isSigned := signed.GetOrigin() == p.Name && proto.Size(signed) <= maxSignedRenewalSize
 	if isSigned {

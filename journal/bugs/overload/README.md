@@ -34,3 +34,4 @@
 - [One account's guests used up a node's connections](guests-use-up-the-connections.md)
 - [A starved node at its connection limit evicted members whose resumes it had received](resume-is-evicted-as-idle.md)
 - [A server that was behind added members that had left over 5 s before](outdated-additions.md)
+- [A joiner lacked the members of a peer with a slow fsync](slow-peer-commits-hold-members.md)

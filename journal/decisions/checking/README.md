@@ -31,3 +31,4 @@
 | [slow-machines](slow-machines.md) | Slow cores, edges and disks, and short pauses, as faults of the simulation |
 | [restart-and-thin-link-review](restart-and-thin-link-review.md) | Review of repeated keys, the packet budget after a restart, and thin links |
 | [takeover-review](takeover-review.md) | Review of prepared rooms and slow nodes, with a rolling upgrade and a rollback |
+| [addition-age-review](addition-age-review.md) | Review of dated additions, held members and cut-off peers |

@@ -30,7 +30,7 @@ So a link whose path later slows to over 4 s each way is taken for a backlog, an
 
 A device's wait first counted from its attachment. Behind a slow core it then outlasted the 10 s from its request, so it counts from the `Join`.
 
-A peer whose renewals are late is not cut off. Its members stay held for as long as that lasts: a joiner then lacks live members, whose keys it could not get anyway, and gains no leaver.
+A peer whose renewals wait in a queue is not cut off, unlike [one whose own commits delay them](../../bugs/overload/slow-peer-commits-hold-members.md). Its members stay held for as long as that lasts: a joiner then lacks live members, whose keys it could not get anyway, and gains no leaver.
 
 ## Checks
 
