@@ -9,6 +9,7 @@ A model that wrote none of these changes read them, and ran unchanged processes 
 | A restart of 1,700 devices under a real limit of 2 packets a second for each | All resumed within 5.5 s, and 18% of the packets were dropped | 19% |
 | The same at 1.5, three times | No violation. All resumed within 9.5, 9.7 and 12.2 s, with 18,000 to 19,000 drops | No violation, and 15,000 to 21,000 drops |
 | The same once more, while the generator lagged by 6 to 9 s | 496 late rosters, keys and frames. The last device resumed after 18 s | No violation |
+| The same at 1.35, three times, without a build beside it | 15, 0 and 3 violations. All resumed within 13 s | 34, 3 and 21 |
 | The loss of one of three nodes, with 1,700 packets a second for another | No violation | No violation |
 | An outage of 25 s at 2 packets a second. The generator lagged by 7 and 22 s | 280 violations, nearly all from rejoins of up to 14 s | 882 |
 | A wipe of 300 devices behind 0.26 Mbit/s of real TCP, then a cut and a relay | The restore took 21 s. No later violation | 22 s |
@@ -29,7 +30,7 @@ No test of these changes became less strict. The test of LiveKit's devices now r
 - Both checkers judge a device's roster only after 10 s on one connection, so they miss a silent member in a crash loop.
 - In the outage, three joiners listed their own memberships 13 to 16 s after those had expired. The likely cause is a late first snapshot, since the SDK holds every member of it except its own. That rule is older than these changes.
 - In the restart at 2 packets a second, both builds expired one device 7 s after a keep-alive that it sent during the storm. It may have vanished before that arrived. That was not traced.
-- The one bad restart at 1.5 may be the budget's larger overshoot. It needs runs on idle cores.
+- The one bad restart at 1.5 did not repeat in six other runs. The budget's larger overshoot may matter only when CPU time is short too.
 - An interim generation's early switch does not wait for its repetition, as a pending one's does.
 - The Go rule that waits for a stale own origin has no deterministic test, unlike the TypeScript one.
 - The newcomer's missing key at 0.25 Mbit/s did not show in four simulated runs or on real TCP.
