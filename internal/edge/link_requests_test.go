@@ -30,6 +30,8 @@ type slowCore struct {
 	requestCount    uint64
 	// longestWait is that of a request between its arrival and its turn.
 	longestWait time.Duration
+	// isOverloaded is that of the last batch.
+	isOverloaded bool
 }
 
 type handledInput struct {
@@ -53,6 +55,7 @@ func (core *slowCore) receiveBatch(batch *pb.EdgeBatch) {
 	defer core.mutex.Unlock()
 	now, link := core.clock.Now(), core.link
 	arrivedAt := now.Add(core.roundTrip / 2)
+	core.isOverloaded = batch.IsOverloaded
 	for _, keepAlive := range batch.DormantKeepAlives {
 		core.namedKeepAlives[string(keepAlive.MembershipId)] = clock.Time(keepAlive.KeepAliveAtUs)
 	}
@@ -381,5 +384,29 @@ func TestJoinsWaitLongerWhileTheCoreAdoptsItsRooms(t *testing.T) {
 		if isShedLate := slices.ContainsFunc(c.devices, isShed); isShedEarly || !isShedLate {
 			c.Errorf("a join was shed before %v: %v, and after it: %v; expected false and true", maxRequestWaits[rejoinClass], isShedEarly, isShedLate)
 		}
+	})
+}
+
+func TestCoreIsToldOfTheOverloadWhileRequestsWait(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		core := c.connectSlowCore(20*time.Millisecond, 0)
+		time.Sleep(overloadLinger)
+		expectAfterJoins := func(joinCount int, delay time.Duration, isExpected bool) {
+			for range joinCount {
+				d := c.openDevice()
+				d.send(d.newRequest(1, newWorkClass))
+			}
+			time.Sleep(delay)
+			synctest.Wait()
+			core.mutex.Lock()
+			defer core.mutex.Unlock()
+			if core.isOverloaded != isExpected {
+				c.Errorf("%v after %d joins, is_overloaded is %t, expected %t", delay, joinCount, core.isOverloaded, isExpected)
+			}
+		}
+		expectAfterJoins(300, overloadRequestWait-overloadCheckInterval, false)
+		expectAfterJoins(0, overloadRequestWait, true)
+		time.Sleep(maxRequestWaits[newWorkClass] + overloadLinger)
+		expectAfterJoins(1, time.Second, false)
 	})
 }
