@@ -25,6 +25,10 @@ const (
 // They are no shorter, because a retry costs more than a wait, and the backlog of a failover or an outage usually ends sooner.
 var maxRequestWaits = [requestClassCount]time.Duration{rejoinClass: 5 * time.Second, newWorkClass: 3 * time.Second}
 
+// maxRetryHints is shorter for rejoins. Their hints follow a rate that late peers may have lowered tenfold for a few seconds, and the
+// core must not be idle afterwards while members are out of their calls.
+var maxRetryHints = [requestClassCount]time.Duration{rejoinClass: 1500 * time.Millisecond, newWorkClass: maxRetryDelay}
+
 var errSuperseded = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, coreRetryDelay,
 	"the server is overloaded, and a later request of the connection has replaced this one")
 
@@ -146,8 +150,8 @@ func (l *Link) shedRequests(class requestClass, requestDuration time.Duration, n
 	l.mutex.Unlock()
 	l.refuseRequests(expired, func() error {
 		l.edge.metrics.shedJoins.Inc()
-		delay, _ := reserveSlot(&l.drain.retryAt[class], now, requestDuration/2, maxRetryDelay)
-		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, min(minDelay+delay, maxRetryDelay),
+		delay, _ := reserveSlot(&l.drain.retryAt[class], now, requestDuration/2, maxRetryHints[class])
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, min(minDelay+delay, maxRetryHints[class]),
 			"server %s is overloaded: the request has waited %v for the event loop", l.edge.self.name, maxWait)
 	})
 }

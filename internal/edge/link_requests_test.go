@@ -328,6 +328,8 @@ func runRandomBacklog(c *testCall, random *rand.Rand) {
 			c.Fatalf("%v was refused: %v", request.message, refusal)
 		case refusal.RetryAfterMs == 0 || int64(refusal.RetryAfterMs) > maxRetryDelay.Milliseconds() || !strings.Contains(refusal.Message, "overloaded"):
 			c.Fatalf("the refusal is %v, expected an overload with a hint of at most %v", refusal, maxRetryDelay)
+		case request.class == rejoinClass && requestCounts[d] == 1 && int64(refusal.RetryAfterMs) > maxRetryHints[rejoinClass].Milliseconds():
+			c.Fatalf("the refusal of a rejoin is %v, expected a hint of at most %v", refusal, maxRetryHints[rejoinClass])
 		}
 	}
 	// A request that is the only one of its session passes every lower class.

@@ -96,6 +96,10 @@ In that run 47,000 devices took 14 s: about 600 rejoined in each of the first 4 
 **A peer is late only while it has a backlog.** It used to stay late until its next message, up to 1 s later, and the joins' delay then lasted up to 0.5 s more. The run's fourth second had the fewest rejoins, and a third of the leader's machine idle.
 In the simulation, with 7 peers, one iteration of 0.9 s was followed by 100 joins of 2 ms each. In 30 rounds each, they ended after a median of 770 ms before the change, and 260 ms after it. With an iteration of 1.9 s the means were 430 and 260 ms.
 
+**A shed rejoin retries within 1.5 s, plus the SDK's jitter.** A later run had no unmirrored receipt, and reached 7,700 rejoins a second. But its last 9,000 took 5 s, while new joins, which wait behind all rejoins, took under 1.7 s.
+So those devices were not waiting at the edges. It had shed 18,000 requests, whose hints of up to 5 s follow a rate that includes the slow first seconds. In the simulation, 300 rejoins met a loop that was ten times slower for 6 or 8 s.
+In three runs each, the last was back after 11.9 to 12.1 s and 11.9 to 12.5 s before the change, and after 9.1 and 10.9 s with it. By calculation, a server that stays starved sheds each rejoin up to 1.7 times as often.
+
 | Not kept, or not built | Why |
 | --- | --- |
 | The larger garbage allowance after one short interval, for heaps over 576 MiB | With a synthetic heap of 0.8 GB and 350 MB a second for 5 s, both policies collected four times, in three runs each. The new one took 3.0 to 3.6 CPU-seconds, the old one 2.0 to 2.5 |
