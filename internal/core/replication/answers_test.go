@@ -67,3 +67,26 @@ func TestCallEventsAreNotFetchedWhileTheirOriginOwesAnAnswer(t *testing.T) {
 	truncated.receiveSummary("b", &pb.RoomSummary{IsAnswer: true}, missing)
 	truncated.expectLines("to b: history_request b=0, renewal")
 }
+
+// Server c drops the first request, which overtakes the room on its way from server b.
+func TestRequestToAnIntroducedServerIsRepeatedIfItsEntriesAreMissing(t *testing.T) {
+	entry := newEvent("c", 1)
+	entry.Stream.Class = event.ClassCall
+	start := func() *transcript {
+		s := newTranscript(t, "a", "b")
+		s.expectLines("to b: summary request, renewal")
+		s.room.FindOrigin("b").HandleIntroduction(s.Machine, "@u:c", nil)
+		s.expectLines("to c: summary answer request, renewal")
+		return s
+	}
+
+	missing := start()
+	missing.receiveSummary("c", &pb.RoomSummary{NeedsAnswer: true}, entry)
+	missing.expectLines("to c: summary answer request, renewal")
+	missing.receiveSummary("c", &pb.RoomSummary{NeedsAnswer: true}, entry)
+	missing.expectLines("to c: summary answer, renewal")
+
+	complete := start()
+	complete.receiveSummary("c", &pb.RoomSummary{NeedsAnswer: true})
+	complete.expectLines("to c: summary answer, renewal")
+}

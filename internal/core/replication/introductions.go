@@ -47,5 +47,13 @@ func (o *Origin) HandleIntroduction(m *Machine, userID string, watermarks map[st
 	}
 	newcomer := m.EnsureOrigin(r, p.Name)
 	newcomer.request, newcomer.bootstrapAccessUntil = r.selectKnownWatermarks(watermarks), m.now.Add(bootstrapAccessDuration)
+	newcomer.isIntroduced = true
 	m.MarkDirty(r)
+}
+
+// repeatIntroducedRequest handles a request of o. The summary that followed its introduction may have arrived before the room did,
+// and is then never answered. Its entries would wait for answerTimeout (P1).
+func (o *Origin) repeatIntroducedRequest() {
+	o.needsAnswer = o.needsAnswer || o.isIntroduced && o.answerTimeoutAt != 0 && !o.isCovered()
+	o.isIntroduced = false
 }

@@ -111,6 +111,8 @@ type exchange struct {
 	waitingUserID string
 	// introducedUserID is the user of a bootstrapping server that the next finalisation introduces to the others.
 	introducedUserID string
+	// isIntroduced is set from an introduction of the peer until its first request.
+	isIntroduced bool
 	// needsSummary makes the next finalisation send a summary, and needsAnswer makes that summary ask for an answer.
 	needsSummary, needsAnswer bool
 	// answerTimeoutAt is zero unless this server awaits the answer to a summary.

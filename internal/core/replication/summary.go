@@ -85,11 +85,12 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 	if !sender.Entries.IsCovered() {
 		m.awaitRenewal(sender)
 	}
-	if summary.NeedsAnswer {
-		m.handleRequest(sender, summary.EnteringUserId, watermarks)
-	}
 	if summary.IsAnswer {
 		sender.answerTimeoutAt = 0
+	}
+	if summary.NeedsAnswer {
+		m.handleRequest(sender, summary.EnteringUserId, watermarks)
+		sender.repeatIntroducedRequest()
 	}
 	hasSameEvents := m.collectOffers(sender, watermarks, summary.IsAnswer)
 	sender.hasSummary, sender.summarizedAt, sender.interruptedOffers = true, dating.WrittenAt, nil

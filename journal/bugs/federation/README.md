@@ -24,3 +24,4 @@
 - [A queued round of announcements was lost with its bootstrap's timeout](round-of-announcements-is-lost.md)
 - [A dead relay held up a report of lapsed leases](dead-relay-holds-a-lapse-report.md)
 - [A server's first join was late after many past members](first-join-after-many-members.md)
+- [Two servers that entered a room together got each other's members after 5.3 s](introduced-request-is-dropped.md)
