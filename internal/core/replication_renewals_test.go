@@ -254,3 +254,46 @@ func TestLateRenewalsKeepShownMembersAndAddNone(t *testing.T) {
 		}
 	})
 }
+
+// P6: the refusal of a restarted server concerns an origin that is cut off, and not one whose renewals wait in this server's queue.
+func TestRefusalHidesNoMemberOfAServerWhoseRenewalsAreLate(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, _ := f.startCall(abc)
+		for _, name := range []string{"a", "c"} {
+			link := f.getLink(name, "b")
+			link.configure(func() { link.extraDelay = limits.RosterFreshness + 2*time.Second })
+		}
+		time.Sleep(2 * limits.ConvergenceTimeout)
+		summary := &pb.RoomSummary{RefusedOrigins: []string{"a"}}
+		must(0, f.inject("c", "b", &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Summary{Summary: summary}}))
+		time.Sleep(linkDelay)
+		f.expectRoster(roomID, []string{"b"}, "@u:a", "@u:b", "@u:c")
+	})
+}
+
+// P6: server b has a checkpoint without its history, and reads the link of a late. Server c, which lacks that link, asks b for a's renewals.
+func TestCheckpointHidesNoMemberOfAServerWhoseRenewalsAreLate(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, _ := f.startCall(abc)
+		a.isolate()
+		for index := range replication.CheckpointThreshold {
+			visitor := a.join(fmt.Sprint("visitor", index), roomID)
+			time.Sleep(10 * time.Millisecond)
+			visitor.leave()
+		}
+		f.connect("a", "b")
+		link := f.getLink("a", "b")
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetHistoryPage() != nil }
+		})
+		time.Sleep(2 * time.Second)
+		// The lag grows while the renewals keep arriving.
+		for delay := time.Second; delay <= limits.RosterFreshness+2*time.Second; delay += time.Second {
+			link.configure(func() { link.extraDelay = delay })
+			time.Sleep(2 * time.Second)
+		}
+		time.Sleep(limits.ConvergenceTimeout)
+		f.expectRoster(roomID, []string{"b"}, "@u:a", "@u:b", "@u:c")
+	})
+}

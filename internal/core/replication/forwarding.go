@@ -74,12 +74,17 @@ func (m *Machine) expireEarly(o *Origin) {
 	o.Entries.ExpireEarly()
 }
 
+// isSilent reports whether the entries of p, whose last renewal in a room is renewedAt, may expire early. Those of a server whose
+// renewals are only late may not (P6).
+func (p *Peer) isSilent(renewedAt, now clock.Time) bool {
+	return p.isCutOff && now.Sub(max(p.ConfirmedAt, renewedAt)) > limits.RosterFreshness
+}
+
 // hasUnservableEntries reports whether this server shows entries of o that it got by a checkpoint, and can get the
 // history below it neither from o nor from another server. No peer can fetch those entries from here, so the rosters
 // agree only if this server hides them too, and refuses the older ones that a peer forwards.
 func (m *Machine) hasUnservableEntries(o *Origin) bool {
-	isSilent := m.now.Sub(max(o.Entries.GetRenewedAt(), o.Peer.ConfirmedAt)) > limits.RosterFreshness
-	return isSilent && !o.Streams.IsComplete() && !slices.ContainsFunc(o.Room.ListRemoteOrigins(), func(source *Origin) bool {
+	return o.Peer.isSilent(o.Entries.GetRenewedAt(), m.now) && !o.Streams.IsComplete() && !slices.ContainsFunc(o.Room.ListRemoteOrigins(), func(source *Origin) bool {
 		return source != o && slices.ContainsFunc(source.offers, func(offer historyOffer) bool { return offer.stream.Origin == o.Peer.Name })
 	})
 }
