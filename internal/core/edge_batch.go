@@ -1,7 +1,9 @@
 package core
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -13,6 +15,9 @@ const (
 	maxQueuedTaskCount = 3
 	// prefetchedPartCount is how many parts are read ahead. They outlast the queued tasks.
 	prefetchedPartCount = 10
+	// slowBatchDuration is the time from which a batch that is still being applied holds the grace period (P6). No window bounds
+	// its Opens, resumes wait behind them, and the edge can report that only in its next batch.
+	slowBatchDuration = 2 * time.Second
 )
 
 // edgeBatchRun applies one batch of an edge. Each of its tasks continues where the previous one has stopped.
@@ -25,7 +30,8 @@ type edgeBatchRun struct {
 
 	// The fields below belong to the event loop. inputIndex is within a part, whose last step follows its last input.
 	partIndex, inputIndex int
-	hasStarted            bool
+	// startedAt is zero before the first step.
+	startedAt clock.Time
 }
 
 // edgeTask is a task of an edgeBatchRun, and what it has done.
@@ -76,7 +82,10 @@ func (r *edgeBatchRun) enqueueTask() *edgeTask {
 		isFirstStep := true
 		for startedAt := e.loop.Now; err == nil && r.hasReadyStep() && (isFirstStep || e.options.Clock.Now().Sub(startedAt) < maxTaskDuration); isFirstStep = false {
 			err = e.runIteration(func() error {
-				if isFirstStep && r.hasStarted {
+				if isFirstStep && r.startedAt != 0 {
+					if e.loop.Now.Sub(r.startedAt) >= slowBatchDuration {
+						e.recovery.HoldGrace(e.loop.Now)
+					}
 					r.link.applyWaitingKeepAlives(r.batch, r.convertTime)
 				}
 				r.runStep(t)
@@ -95,7 +104,7 @@ func (r *edgeBatchRun) hasReadyStep() bool {
 
 func (r *edgeBatchRun) runStep(t *edgeTask) {
 	l, part := r.link, r.parts[r.partIndex]
-	if r.hasStarted = true; r.inputIndex < len(part.inputs) {
+	if r.startedAt = cmp.Or(r.startedAt, l.engine.loop.Now); r.inputIndex < len(part.inputs) {
 		input := part.inputs[r.inputIndex]
 		r.inputIndex, t.inputCount = r.inputIndex+1, t.inputCount+1
 		e, startedAt := l.engine, l.engine.loop.Now

@@ -50,7 +50,7 @@ func (m *Machine) FireLeases() {
 	for r, absences := range m.absences {
 		m.restoreLeases(r)
 		for member := range absences.members {
-			if !member.isAwaitingLogStatus && !m.hasInterruptedLease(member) && !m.isProbed(member) && !m.awaitsThrottledDial(member) {
+			if !member.isAwaitingLogStatus && !m.hasRecentKeepAlive(member) && !m.isProbed(member) && !m.awaitsThrottledDial(member) {
 				m.expireMembership(member)
 			}
 		}

@@ -67,9 +67,10 @@ func (m *Machine) ContinueLeases(interrupted *pb.LeaseUpdate) {
 	m.interruptedKeepAlives = indexKeepAlives(interrupted)
 }
 
-// hasInterruptedLease reports whether a lease from ContinueLeases is still running for member.
-func (m *Machine) hasInterruptedLease(member *membership) bool {
-	keepAliveAt := m.interruptedKeepAlives[member.entry.ID]
+// hasRecentKeepAlive reports whether an unresumed member's lease would still be running (P6). Its keep-alive is one from
+// ContinueLeases, or that of a device whose resume waits at its edge.
+func (m *Machine) hasRecentKeepAlive(member *membership) bool {
+	keepAliveAt := max(m.interruptedKeepAlives[member.entry.ID], member.keepAliveAt)
 	return member.isUnresumed && keepAliveAt != 0 && m.now.Sub(keepAliveAt) < limits.LeaseDelay
 }
 

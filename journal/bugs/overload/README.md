@@ -35,3 +35,5 @@
 - [A starved node at its connection limit evicted members whose resumes it had received](resume-is-evicted-as-idle.md)
 - [A server that was behind added members that had left over 5 s before](outdated-additions.md)
 - [A joiner lacked the members of a peer with a slow fsync](slow-peer-commits-hold-members.md)
+- [A server that was behind expired the live members of a connected peer early](late-renewals-expire-early.md)
+- [A slow start ended the memberships whose resumes waited behind Opens](resumes-behind-opens.md)
