@@ -101,7 +101,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K93 | A distant peer's events are late in a slow failover | [Open, with a test](../../test/known-issues/distant-peer-in-a-slow-failover) | |
 | K94 | Repeated pauses of leaders | [Open, with a test](../../test/known-issues/repeated-leader-pauses) | |
 | K95 | Rosters are late after a start from old disks | [Open, no test](../decisions/checking/independent-check.md) | |
-| K96 | Rosters and events are late when starts coincide | [Open, no test](../decisions/checking/seed-campaign.md) | The [link through a lost follower](nodes/link-through-a-lost-follower.md) is fixed. A [seed](../decisions/checking/slow-machines.md) shows the third case |
+| K96 | Rosters and events are late when starts coincide | [Open, no test](../decisions/checking/seed-campaign.md) | The [link through a lost follower](nodes/link-through-a-lost-follower.md) is fixed. The third case has [a test](../../test/known-issues/distant-mirror-delays-a-start) |
 | K97 | A slow load delays a roster | [Open, with a test](../../test/known-issues/slow-load-delays-a-roster) | |
 | K98 | A restore on a thin link | [Open, with a test](../../test/known-issues/restore-on-a-thin-link) | [Fixed](recovery/dials-congest-a-thin-link.md) down to 32 kbit/s |
 | K99 | A browser's backoff after an overload | [Open, with a test](../../test/known-issues/joiner-backoff-after-an-overload) | |

@@ -3,6 +3,8 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -90,11 +92,15 @@ func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options) {
 	simulate(t, options, func(f *fixture) { f.verifyScenario(s) })
 }
 
-func (f *fixture) verifyScenario(s *scenario.Scenario) *check.Report {
+func (f *fixture) verifyScenario(s *scenario.Scenario, ignoredRules ...check.Rule) *check.Report {
 	result, err := f.Play(f.Context(), s)
 	f.requireNoError(err)
 	report := result.MergeChecks()
-	if len(report.ViolationsByRule)+len(result.ErrorCounts) > 0 {
+	// A violation during the loss of a node has its rule's name under P8.
+	isIgnored := func(rule check.Rule) bool {
+		return slices.ContainsFunc(ignoredRules, func(ignored check.Rule) bool { return path.Ext(string(ignored)) == path.Ext(string(rule)) })
+	}
+	if len(slices.DeleteFunc(slices.Collect(maps.Keys(report.ViolationsByRule)), isIgnored))+len(result.ErrorCounts) > 0 {
 		f.Errorf("%s: violations %v, errors %v\n%s", s.Name, report.ViolationsByRule, result.ErrorCounts, FormatScenario(s))
 	}
 	if report.Checks[check.P1] == 0 || report.Frames.Sent == 0 {
