@@ -32,3 +32,4 @@
 | [restart-and-thin-link-review](restart-and-thin-link-review.md) | Review of repeated keys, the packet budget after a restart, and thin links |
 | [takeover-review](takeover-review.md) | Review of prepared rooms and slow nodes, with a rolling upgrade and a rollback |
 | [addition-age-review](addition-age-review.md) | Review of dated additions, held members and cut-off peers |
+| [rejoin-and-replay-review](rejoin-and-replay-review.md) | Review of pinned rows, recent events in memory, prefetched rooms, the parallel replay, and the rollback to 0.4 |
