@@ -1,8 +1,10 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/wire"
@@ -18,17 +20,32 @@ const (
 	// maxStatedAge keeps the age of an origin without evidence within its field.
 	maxStatedAge = time.Minute
 	// cutOffWait is how long after its Join a device waits for a new link before it gets the members of a server that is cut off.
-	// P3: the answer to the next keep-alive brings them, and 5 s + limits.KeepAliveInterval < limits.ConvergenceTimeout.
+	// P3: if the server is cut off only later, the next keep-alive brings them, and 5 s + limits.KeepAliveInterval < limits.ConvergenceTimeout.
 	cutOffWait = 5 * time.Second
+	// minCutOffWait remains for a repeated first Join, which may follow a heal. It is the API's wait.
+	minCutOffWait = 2 * time.Second
 )
 
-// getRequestTime returns the start of cutOffWait for a join that was written at writtenAt. A move begins no allowance (P3), so
-// it continues the wait of the application's request.
+// getRequestTime returns the start of cutOffWait for a join that was written at writtenAt. A move or a reconnection begins no allowance (P3),
+// so it continues the wait. Only a device that has been away for a whole allowance begins another.
 func getRequestTime(join *pb.Join, writtenAt clock.Time) clock.Time {
-	if join.IsMove {
+	switch unconfirmed := time.Duration(join.UnconfirmedMs) * time.Millisecond; {
+	case unconfirmed >= limits.ConvergenceTimeout:
+		return writtenAt
+	case join.IsResume:
 		return writtenAt.Add(-time.Duration(join.AgeMs) * time.Millisecond)
+	default:
+		return writtenAt.Add(-min(unconfirmed, cutOffWait-minCutOffWait))
 	}
-	return writtenAt
+}
+
+// scheduleWaitEnd follows each write. If the device may hold the members of a server that is cut off, it gets new ages at the end of cutOffWait.
+func (o *outbox) scheduleWaitEnd(now clock.Time) {
+	isCutOff := func(source *origin) bool { return source.memberCount > 0 && source.server.isCutOff.Load() }
+	if endsAt := o.requestedAt.Add(cutOffWait); o.mayHoldMembers && now < endsAt && slices.ContainsFunc(o.room.origins, isCutOff) {
+		o.needsAllConfirmations = true
+		o.writeBy(endsAt, budget.Update, now)
+	}
 }
 
 // getEvidenceTime returns the time up to which the room has every leave of source, as far as the device of o must know.

@@ -46,7 +46,7 @@ type outbox struct {
 	// isResuming makes the next delta the answer to a resume.
 	appliesMoves, isResuming bool
 	// needsAllConfirmations is set until the write that tells the device that it is a sender. Its first key goes only to
-	// the members of recently confirmed origins.
+	// the members of recently confirmed origins. It also makes a write release the members that the device holds.
 	needsAllConfirmations bool
 	// mayHoldMembers is set if the last RosterAges included one beyond limits.SilentOriginAge.
 	mayHoldMembers bool
@@ -298,6 +298,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 		r.appendDifference(frame, own, s.needsConfirmations || own.needsAllConfirmations, now)
 	}
 	own.version, own.isResuming, own.needsAllConfirmations, own.dueAt, own.class = r.version, false, false, never, budget.Update
+	own.scheduleWaitEnd(now)
 	own.appendStageState(frame)
 	own.appendReports(frame)
 	own.appendRequests(frame)

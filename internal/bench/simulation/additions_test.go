@@ -306,3 +306,31 @@ func TestJoinerAgreesWithItsServerOnAPeerWithSlowCommits(t *testing.T) {
 		}
 	}
 }
+
+// P3: a reconnection without a fault begins no allowance. The members are due at 5 s, which leaves the rest for packet loss.
+func TestReconnectedJoinerAgreesWithItsServerOnACutOffPeer(t *testing.T) {
+	// The first connection ends before its snapshot, or at one of these times.
+	for _, lossDelay := range []time.Duration{0, time.Second, 3500 * time.Millisecond, 4500 * time.Millisecond} {
+		t.Run(lossDelay.String(), func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				a, b := f.join(serverA, "a"), f.join(serverB, "b")
+				f.waitUntil(5*time.Second, f.verifyCall(a, b))
+				f.cutServer(serverB)
+				time.Sleep(limits.KeyValidity)
+				requestedAt := time.Now()
+				if lossDelay == 0 {
+					f.Servers[serverA].SetSyncDelay(2500 * time.Millisecond)
+					lossDelay = 2 * time.Second
+				}
+				joiner := f.startDevice(deviceOptions{id: "joiner"})
+				time.Sleep(lossDelay)
+				f.Servers[serverA].SetSyncDelay(0)
+				joiner.host.Crash()
+				time.Sleep(6500*time.Millisecond - time.Since(requestedAt))
+				if listed := joiner.listRoster(); !slices.Contains(listed, b.id) {
+					f.Errorf("the joiner has %v, expected device b too", listed)
+				}
+			})
+		})
+	}
+}

@@ -6,7 +6,7 @@ A model that wrote none of [this change](../failures/addition-age.md) read it an
 
 | Fault | Evidence |
 | --- | --- |
-| [A move began a joiner's wait again](../../bugs/memberships/moved-joiner-lacks-cut-off-members.md). Fixed | Server processes with 5,400 devices, three nodes, and joins 14 s into a peer's isolation: 52 violations before the fix, none after |
+| [A move or a reconnection began a joiner's wait again](../../bugs/memberships/moved-joiner-lacks-cut-off-members.md). Fixed | Server processes with 5,400 devices, three nodes, and joins 14 s into a peer's isolation: 52 violations before the fix, none after |
 | [A peer's slow commits kept its members held](../../bugs/overload/slow-peer-commits-hold-members.md). Fixed | The simulation only |
 | [A joiner lacks a peer's members while its server is behind](../../../test/known-issues/joiner-on-a-server-that-is-behind). Open | The simulation only |
 | The changelog had no upgrade step for the new failure of `GetRoster`. Added | Reading |
@@ -14,8 +14,8 @@ A model that wrote none of [this change](../failures/addition-age.md) read it an
 The first guess for the first fault, a message that stays half received on a lost link, was wrong. Three runs with server processes missed it, probably because their leader moved few joiners during the cut,
 or because a joiner in the first 11 s of a cut sends extra keep-alives.
 
-Two runs shared their cores with a compiler, which stalled the generator for 2 to 3 s. They had 65 violations of `P3.rosters_disagree` before the fix, and 34 after it. The latter were not traced.
-The members normally come with the second keep-alive, after 8 s, so a stall of 2 s suffices. A write at the end of the wait would leave 5 s instead, but would also shorten the usual wait for a distant peer's new link. It was not built.
+Two runs shared their cores with a compiler, which stalled the generator for 2 to 3 s. They had 65 violations of `P3.rosters_disagree` before the fix, and 34 after its first version, which covered only moves. The latter were not traced.
+That run had reconnections too, and the members came with the second keep-alive, after 8 s. The final fix covers reconnections, and ends the wait with a write.
 
 ## Attempts that failed
 
@@ -32,7 +32,7 @@ The members normally come with the second keep-alive, after 8 s, so a stall of 2
 
 - A lobby's preview states no ages, so it can list a leaver or an unproven member. A summary's count includes held members.
 - A leader of release 0.4 states no `is_cut_off`, so a joiner on an upgraded follower should lack a cut-off peer's members until they expire.
-- A first `Join` that is repeated after a refusal begins the wait again.
+- A first `Join` that is repeated over 8 s after the request gets a cut-off peer's members over 10 s after it.
 - Streams require evidence of 4.5 s and devices of 5 s. In one schedule with slow cores, a device had a member that its server's stream never listed.
 - One-way cuts, guests and clock skew had no runs of their own.
 

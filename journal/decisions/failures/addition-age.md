@@ -44,5 +44,5 @@ that is shown gets forwarded and compared.
 
 ## Costs
 
-- During a cut, a joiner gets the unreachable server's members after 5 to 9 s, and `GetRoster` and a new stream answer after 2 s.
+- During a cut, a joiner gets the unreachable server's members after 5 s, which takes one more write, and `GetRoster` and a new stream answer after 2 s.
 - A write with a member or a confirmation compares one date for each origin, and has 8 to 10 more bytes for each that is over 1 s old. With 16 origins that took 197 to 223 ns and no allocation, in three runs of a microbenchmark on a busy machine. The event loop reads one date for each addition while a stream is open.
