@@ -23,6 +23,7 @@ That run had reconnections too, and the members came with the second keep-alive,
 | --- | --- |
 | An fsync of 1 to 2 s on either server or both, at round trips of 40 and 900 ms | A joiner gets the peer's members with its own server's, and `GetRoster` answers within 3 s |
 | A peer's restart 35 s before its cut, with joiners on three nodes | Each has the members within 8 s |
+| A one-way cut of a server of release 0.4 for 26 s, with churn, on server processes | No violation in one run |
 | A stream's wait of 2 s, with a commit, exceeds its reader's timeout | By reading: both SDKs allow the first response at least 5 s |
 | A lobby's first key reaches a member that the first snapshot holds | By reading: the ring treats that member as departed |
 | The SDKs hold different members | By reading: their rules are the same |
@@ -34,6 +35,6 @@ That run had reconnections too, and the members came with the second keep-alive,
 - A leader of release 0.4 states no `is_cut_off`, so a joiner on an upgraded follower should lack a cut-off peer's members until they expire.
 - A first `Join` that is repeated over 8 s after the request gets a cut-off peer's members over 10 s after it.
 - Streams require evidence of 4.5 s and devices of 5 s. In one schedule with slow cores, a device had a member that its server's stream never listed.
-- One-way cuts, guests and clock skew had no runs of their own.
+- Guests, clock skew, and SDKs and nodes of release 0.4 had no runs of their own.
 
 With an fsync of 2 s and three updates a second, the joiner was not admitted within 25 s. The code before this change did the same.
