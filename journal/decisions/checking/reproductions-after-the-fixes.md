@@ -28,3 +28,28 @@ Two of the 93 stop at the unsaved answer, and are ported. The others passed at d
 | --- | --- | --- |
 | A first join among many past members, limit 10 s | 13.1 and 13.7 s under load; 9.04 s with less | 11.7 s; 9.10 s |
 | A packet limit that the server barely fits | Failed 2 of 10 runs. In one, 5 of 557,076 frames did not decrypt | Failed 2 of 6 |
+
+## After the changes to queues, rejoins, takeover and restart
+
+Most scripts ran once at 213c865d, up to ten at a time on three cores. The browsers' scripts, three large ones and some repetitions ran at e54b3347. None showed a regression against fcfc1a2c.
+
+| Of the 81 that failed at release 0.4 | Result |
+| --- | --- |
+| 66 | Pass. They include the entering server after a crash, leavers after a failover, joiners on a starved node, and the restart with a silent device |
+| A ban behind a backlog; live members behind one; a paused follower | Need four cores. Copies whose driver has one core pass. The lockout took 4.7 s, and the slowest moderation request 24.6 s |
+| Repeated messages | Failed once on saturated cores: 13 of 180 messages had no answer in 15 s. It passed beside one other script |
+| `PrepareToSpeak` during a mute | Gave no verdict once on saturated cores, because the device ended as a listener. Its driver starts a goroutine for each call, which probably swapped the two. It then passed three times |
+| The rollback | Does not run with release 0.3, which is refused. It passes with 0.4 in its place |
+| 5 | Stop at the unsaved answer, as before |
+| A disk loss under a packet limit | **Fails**, as its expected-failure test does. On otherwise idle cores, 481 of 2,000 members were late on their server and 769 frames did not decrypt. At fcfc1a2c those were 495 and 803 |
+| The two storms of rejoins; the key link's drain | Not run: they need eight and four cores |
+
+Of the other 93, 89 pass, two stop at the unsaved answer, and the one that installs Vue was not run. A leader's disk loss under a packet limit, which its script calls marginal, passed alone.
+On shared cores it **failed**, with 114 frames that did not decrypt, 43 late members, 10 muted senders and 7 late joins. At fcfc1a2c, also on shared cores, those were 125, 38, 11 and 7.
+
+Two runs are void, because their drivers lagged by 5.8 and 11 s on the saturated cores: the first of the paused follower, with 26 frames that did not decrypt and 2,055 late joins among its violations, and the first of the disk loss at fcfc1a2c.
+
+## The listing of LiveKit's tracks
+
+`web/test/browser/livekit-devices.test.ts` sets `enable_psrpc_for_get_list_participants`. A model that did not write that change compared it with the source of LiveKit 1.13.11.
+`ListParticipants` then returns each participant's published tracks from the room, unfiltered, instead of their stored copy. So a track that the SFU keeps still fails the test, and no assertion or timeout has changed.
