@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -94,4 +95,47 @@ func TestStreamsListLocalRoomsBeforeTheirAdoption(t *testing.T) {
 		f.requireNoError(verifyDevices(f.devices...)())
 		f.requireSameMembership(locals[:roomCount-1]...)
 	})
+}
+
+// P8: the dates that the rooms inherit become outdated around their adoption: before the stream's read, or during its commit.
+func TestStreamThatAwaitsTheAdoptionListsEveryMemberOfAPeer(t *testing.T) {
+	const roomCount = 70 // A request adopts fewer by itself.
+	for adoptionDelay := 2500 * time.Millisecond; adoptionDelay <= 4500*time.Millisecond; adoptionDelay += 250 * time.Millisecond {
+		t.Run(adoptionDelay.String(), func(t *testing.T) {
+			simulateNodesWith(t, Options{AdoptionDelay: adoptionDelay}, func(f *nodeFixture) {
+				for index := range roomCount {
+					f.createRoom()
+					f.startDevice(deviceOptions{server: serverB, id: fmt.Sprint("remote", index), isListener: true}).waitJoined()
+					time.Sleep(200 * time.Millisecond) // The rooms' creator has a rate limit.
+				}
+				time.Sleep(2 * time.Second)
+				for _, node := range f.nodes {
+					f.Network.SetConditions(node.Name, f.Servers[serverB].Name, memnet.Conditions{Latency: 200 * time.Millisecond})
+				}
+				time.Sleep(2 * time.Second)
+				f.nodes[0].CutPower()
+				f.runUntilCleanup(func(ctx context.Context) {
+					for index := 0; ctx.Err() == nil; index++ {
+						f.runUntilCleanup(func(ctx context.Context) { _, _ = f.devices[1+index%2].Update(ctx, true, fmt.Append(nil, index)) }) // It only keeps a commit in flight.
+						time.Sleep(250 * time.Millisecond)
+					}
+				})
+				time.Sleep(time.Second)
+				for _, node := range f.nodes[1:] {
+					defer node.BeginDiskFault(DiskFault{SyncDelay: 300 * time.Millisecond})()
+				}
+				ctx, cancel := context.WithTimeout(f.Context(), limits.ConvergenceTimeout-time.Second)
+				defer cancel()
+				stream, err := f.newNodeServices(2, f.GetEndpoint(serverA).AdminToken).Admin.WatchRosters(ctx, &pb.WatchRostersRequest{})
+				f.requireNoError(err)
+				defer stream.Close()
+				if !stream.Receive() {
+					f.Fatal(stream.Err())
+				}
+				if first := stream.Msg(); len(first.Changes) != roomCount+len(f.devices) || len(first.AbsentMembers) > 0 {
+					f.Errorf("the first response has %d members and %d absent ones, expected %d and 0", len(first.Changes), len(first.AbsentMembers), roomCount+len(f.devices))
+				}
+			})
+		})
+	}
 }

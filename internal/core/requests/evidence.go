@@ -44,6 +44,11 @@ func getEvidenceTime(o *replication.Origin, startedAt, now clock.Time) clock.Tim
 	return o.GetEvidenceTime(now, now.Sub(startedAt) >= cutOffWait)
 }
 
+// awaitsRenewal is rooms.AwaitsRenewal for a read that began at startedAt. A series of stalls prolongs that, but not this.
+func awaitsRenewal(r *rooms.Room, evidenceAt, startedAt, now clock.Time) bool {
+	return rooms.AwaitsRenewal(r, evidenceAt) && now.Sub(startedAt) < limits.ConvergenceTimeout
+}
+
 // waitForEvidence returns after evidencePollInterval, unless ctx ends or the core stops first.
 func waitForEvidence(ctx context.Context, host Host) error {
 	waitContext, cancel := context.WithTimeout(ctx, evidencePollInterval)

@@ -26,6 +26,7 @@ var (
 	errSlowReader    = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the reader fell more than %d roster changes behind", maxWatchBacklog)
 	errLateCommit    = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server or the reader was stalled, and the roster changes that had not been sent are out of date")
 	errStalledCommit = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "a write has not become durable within %v, so the server can report no change", limits.LinkTimeout)
+	errOutdatedRead  = errors.New("inherited evidence became outdated during the commit of the first response")
 )
 
 // watcher is the queue between the commit pipeline and one WatchRosters call.
@@ -69,6 +70,15 @@ func (w *watcher) enqueue(changes []datedChange) {
 // WatchRosters passes send every member of the rooms' rosters, and then each change, until ctx ends.
 // Without room IDs it watches every room. An empty response after the first is a keep-alive.
 func (s *Service) WatchRosters(ctx context.Context, request *pb.WatchRostersRequest, send func(*pb.WatchRostersResponse) error) error {
+	for startedAt := s.rooms.Clock.Now(); ; {
+		if err := streamRosters(ctx, s, request, startedAt, send); !errors.Is(err, errOutdatedRead) {
+			return err
+		}
+	}
+}
+
+// streamRosters is one attempt of a WatchRosters that began at startedAt. It has sent nothing if it returns errOutdatedRead.
+func streamRosters(ctx context.Context, s *Service, request *pb.WatchRostersRequest, startedAt clock.Time, send func(*pb.WatchRostersResponse) error) error {
 	w := &watcher{
 		roomIDs: make(rooms.Selection, len(request.GetRoomIds())), includesUpdates: request.GetIncludesUpdates(), available: make(chan struct{}, 1),
 		awaited: make(map[string]map[string]*roster.Entry), withheld: withheldAdditions{},
@@ -83,12 +93,15 @@ func (s *Service) WatchRosters(ctx context.Context, request *pb.WatchRostersRequ
 			_ = s.host.Run(context.WithoutCancel(ctx), func() error { s.watchers.removeWatcher(w); return nil }) // A stopped engine notifies nobody.
 		}
 	}()
-	if err := w.startWatch(ctx, s, &first); err != nil {
+	if err := w.startWatch(ctx, s, &first, startedAt); err != nil {
 		return err
 	}
 	now := s.rooms.Clock.Now()
 	if isOutdated(first.readAt, now) {
 		return errLateCommit
+	}
+	if isOutdated(first.inheritedEvidenceAt, now) {
+		return errOutdatedRead
 	}
 	selected, withheld, err := w.withheld.selectChanges(first.listings, now)
 	response := &pb.WatchRostersResponse{Changes: selected, AbsentMembers: append(first.absentMembers, withheld...)}
@@ -119,17 +132,27 @@ type firstResponse struct {
 	listings      []datedChange
 	absentMembers []*pb.RosterChange
 	readAt        clock.Time
+	// inheritedEvidenceAt is the oldest evidence for which awaitsRenewal held, or readAt.
+	inheritedEvidenceAt clock.Time
 	// released is nil until the watcher is added. It is closed once the read is durable.
 	released <-chan struct{}
 }
 
-// startWatch fills first and adds w, and returns once that is durable. It waits up to cutOffWait for recent evidence of every origin.
-func (w *watcher) startWatch(ctx context.Context, s *Service, first *firstResponse) error {
-	for startedAt := s.rooms.Clock.Now(); ; {
+// startWatch fills first and adds w, and returns once that is durable. It waits for recent evidence of every origin: up to cutOffWait,
+// and after a failover while awaitsRenewal holds (P8).
+func (w *watcher) startWatch(ctx context.Context, s *Service, first *firstResponse, startedAt clock.Time) error {
+	for {
 		err := s.host.RunWithRosters(ctx, w.roomIDs, func() {
+			now := s.rooms.Now
+			first.inheritedEvidenceAt = now
 			for _, r := range rooms.ListSelected(w.roomIDs, s.rooms.Loaded) {
-				if _, evidenceAt := findOldestEvidence(r, startedAt, s.rooms.Now); isOutdated(evidenceAt, s.rooms.Now) && s.rooms.Now.Sub(startedAt) < cutOffWait {
+				_, evidenceAt := findOldestEvidence(r, startedAt, now)
+				isInherited := awaitsRenewal(r, evidenceAt, startedAt, now)
+				if isOutdated(evidenceAt, now) && (isInherited || now.Sub(startedAt) < cutOffWait) {
 					return
+				}
+				if isInherited {
+					first.inheritedEvidenceAt = min(first.inheritedEvidenceAt, evidenceAt)
 				}
 			}
 			for _, r := range rooms.ListSelected(w.roomIDs, s.rooms.Loaded) {

@@ -6,8 +6,10 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -259,5 +261,12 @@ func (r *Room) FinishRecovery() {
 		return
 	}
 	r.table.Replication.InheritRoom(r.Room, r.table.GetPublishedRoom(r.ID))
+	r.inheritedAt = r.table.Now
 	entryDecider{r}.markUndecidedEntries()
+}
+
+// AwaitsRenewal reports whether evidenceAt precedes the inheritance of r, and the peer still has time to replace it. That needs an
+// exchange of summaries, which cannot end before the adoption.
+func AwaitsRenewal(r *Room, evidenceAt clock.Time) bool {
+	return evidenceAt < r.inheritedAt && (r.table.Now.Sub(r.inheritedAt) < roomsync.AnswerTimeout || r.sync.FollowsOutage(r.table.Now))
 }

@@ -55,6 +55,8 @@ type Room struct {
 	// nextPrefetchAt is when a lobby may bootstrap the room again.
 	nextPrefetchAt clock.Time
 	usedAt         clock.Time
+	// inheritedAt is zero, or when the room took the previous leader's dates of the other servers.
+	inheritedAt clock.Time
 }
 
 // EnsureOrigin adds the origin if the room lacks it.

@@ -62,3 +62,4 @@
 - [While nothing committed, the live devices of a restarted node were hidden as silent](restarted-node-hides-live-devices.md)
 - [A silent device stayed listed during a long adoption](long-adoption-delays-a-lease.md)
 - [A user exceeded `max_devices_per_user` while the user index was built](device-limit-during-a-migration.md)
+- [A stream that began after a failover had the live members of connected servers as absent](stream-after-a-failover-lacks-members.md)
