@@ -73,3 +73,11 @@ Twelve schedules played 505 runs: seeds 20000 to 20020 of each, and 23 seeds fro
 | Coincident 20000 | `rosters_disagree` | [Fixed](../../bugs/memberships/moved-joiner-lacks-cut-off-members.md) |
 | Multi-disk 20009 | `join_not_replicated`, before any fault | [Fixed](../../bugs/federation/introduced-request-is-dropped.md) |
 | Slow-machine 20007 | `join_not_replicated` for 5.4 s, seen once | A wiped node repeated its join every 2.3 s to a leader with an fsync of 0.7 s, which removed and added it each time. A commit took over 3 s meanwhile. Not traced further |
+
+## After the fixes
+
+Eleven of those schedules played 285 further runs from the seeds 22000 and 23000. Only node seed 23010 failed, with the known `blocked_device_removed`.
+`TestOverloadedMachineSchedules` played 56 seeds from 6000. In 6051 rosters disagreed.
+
+**Seed 6037 has a ghost**, in 4 of 7 runs, and in 4 of 6 before these fixes. A server needed 24 ms for each iteration, and applied a peer's leave after 6.1 s. One of its devices added that member 5.9 s after the leave.
+It was found too late to trace, and has no expected-failure test, which would have to fail in every run.
