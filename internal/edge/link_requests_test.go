@@ -412,3 +412,16 @@ func TestCoreIsToldOfTheOverloadWhileRequestsWait(t *testing.T) {
 		expectAfterJoins(1, time.Second, false)
 	})
 }
+
+// The edge refuses a move that is older than maxMoveAge, which the repetition of a membership to a new leader usually is.
+func TestResumeOfAMovedDeviceIsNoMove(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		moved := c.addDevice("a").session
+		moved.mutex.Lock()
+		defer moved.mutex.Unlock()
+		moved.attachedJoin.IsMove = true
+		if resume := moved.createResume(); resume.IsMove || !resume.IsResume {
+			c.Errorf("is_move is %t and is_resume is %t, expected a plain resume", resume.IsMove, resume.IsResume)
+		}
+	})
+}

@@ -106,6 +106,7 @@ func (s *session) hasTransferableJoin() bool {
 // createResume returns the Join that the attached device would have written with its last keep-alive, except for its age_ms.
 func (s *session) createResume() *pb.Join {
 	resume := proto.CloneOf(s.attachedJoin)
+	resume.IsMove = false // The move is complete, so maxMoveAge does not apply.
 	unconfirmedDuration := s.keepAliveAt.Sub(clock.Time(s.edge.self.confirmedAt.Load()))
 	resume.IsResume, resume.UnconfirmedMs, resume.LeaseAgeMs = true, encodeAge(unconfirmedDuration), max(encodeAge(s.keepAliveAt.Sub(s.outbox.getLeaseStartTime())+time.Millisecond), 1)
 	return resume
