@@ -97,7 +97,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K89 | Slow resumes mute senders | [Open, with a test](../../test/known-issues/slow-resumes-mute-senders) | |
 | K90 | A key arrives after its switch | [Open, with a test](../../test/known-issues/key-arrives-after-its-switch) | |
 | K91 | A thin link or a sender's outage loses keys | Open, with tests for [the link](../../test/known-issues/keys-exceed-a-thin-link) and [the outage](../../test/known-issues/rotation-falls-into-an-outage) | |
-| K92 | Joins are late in the failover of 100,000 devices | [Open, no test](../../docs/performance.md#several-nodes) | [Shortened](../decisions/failures/prepared-rooms.md) |
+| K92 | Joins are late in the failover of 100,000 devices | [Open, no test](../../docs/performance.md#a-large-servers-recovery) | [Shortened](../decisions/failures/prepared-rooms.md) |
 | K93 | A distant peer's events are late in a slow failover | [Open, with a test](../../test/known-issues/distant-peer-in-a-slow-failover) | |
 | K94 | Repeated pauses of leaders | [Open, with a test](../../test/known-issues/repeated-leader-pauses) | |
 | K95 | Rosters are late after a start from old disks | [Open, no test](../decisions/checking/independent-check.md) | |
