@@ -1,6 +1,12 @@
 package check
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
+
+// reconnectionInterval is the resolution of Report.UnplannedReconnections.
+const reconnectionInterval = 5 * time.Second
 
 // RecordConnect records that the SDK has a connection. Its resume counts as a keep-alive.
 func (d *Device) RecordConnect(now time.Duration) {
@@ -23,8 +29,8 @@ func (d *Device) RecordSnapshot(now time.Duration) {
 }
 
 // RecordDisconnect records that the SDK lost its connection. Unless the scenario caused that, the device
-// counts as attached throughout, so its reconnection begins no allowance.
-func (d *Device) RecordDisconnect(now time.Duration) {
+// counts as attached throughout, so its reconnection begins no allowance. cause is only for the report.
+func (d *Device) RecordDisconnect(now time.Duration, cause string) {
 	d.changeAttachment(now, func() {
 		m := d.current.Load()
 		hasEnded := d.isLeaving || d.isStopped() || m != nil && m.endedAt.load() <= now
@@ -35,6 +41,7 @@ func (d *Device) RecordDisconnect(now time.Duration) {
 		d.droppedAt = min(d.droppedAt, now)
 		if m != nil && m.joinAcknowledgedAt.load() <= now && now > d.nodeLostAt.load()+catchUpAllowance {
 			d.call.report.UnplannedReconnectionCount++
+			addCounts(&d.call.report.UnplannedReconnections, map[string]int64{fmt.Sprintf("%03d s: %s", now.Truncate(reconnectionInterval)/time.Second, cause): 1})
 		}
 	})
 }

@@ -1,11 +1,14 @@
 package check
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // reconnectCarol drops her connection from start to end, and has alice send at a time under a key that she lacks.
 func reconnectCarol(h *history, start, end, sentAt float64) {
 	h.advanceTo(start)
-	h.carol.RecordDisconnect(h.now)
+	h.carol.RecordDisconnect(h.now, "EOF")
 	h.advanceTo(end)
 	h.carol.RecordConnect(h.now)
 	h.advanceTo(sentAt)
@@ -34,6 +37,9 @@ func TestOnlyAReconnectionWithACauseBeginsAnAllowance(t *testing.T) {
 			report := h.finish()
 			if report.UnplannedReconnectionCount != test.expectedCount {
 				t.Errorf("counted %d unplanned reconnections, expected %d", report.UnplannedReconnectionCount, test.expectedCount)
+			}
+			if key := fmt.Sprintf("%03d s: EOF", int(test.start)/5*5); report.UnplannedReconnections[key] != test.expectedCount {
+				t.Errorf("the unplanned reconnections are %v, expected %d for %q", report.UnplannedReconnections, test.expectedCount, key)
 			}
 			if test.beginsAllowance {
 				expectRules(t, report)

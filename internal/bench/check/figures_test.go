@@ -270,7 +270,7 @@ func TestOutageEndToReattachment(t *testing.T) {
 	dave.RecordSnapshot(h.now)
 	for _, at := range []float64{35.5, 40.2} { // Only the first resume follows the outage.
 		h.advanceTo(at)
-		dave.RecordDisconnect(h.now)
+		dave.RecordDisconnect(h.now, "EOF")
 		dave.RecordConnect(h.now)
 		dave.RecordSnapshot(h.now)
 	}

@@ -141,7 +141,7 @@ func TestDecryptability(t *testing.T) {
 			script: func(h *history, seconds float64) {
 				h.advanceTo(20)
 				h.carol.RecordInterruption(h.now)
-				h.carol.RecordDisconnect(h.now)
+				h.carol.RecordDisconnect(h.now, "EOF")
 				h.advanceTo(24)
 				h.carol.RecordResumption(h.now)
 				h.advanceTo(25)

@@ -109,7 +109,7 @@ func TestLossOfANodeExemptsOnlyItsDevicesForTenSeconds(t *testing.T) {
 			h.carol.RecordNodeLoss(h.now, h.now)
 		}
 		h.advanceTo(23)
-		h.carol.RecordDisconnect(h.now)
+		h.carol.RecordDisconnect(h.now, "EOF")
 		h.carol.RecordConnect(h.now)
 		h.alice.sendFrame(h.now, h.now, newKeyIndex(1, 0))
 		h.advanceTo(test.withheldAt)

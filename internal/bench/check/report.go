@@ -92,6 +92,8 @@ type Report struct {
 	// the connections that members lost with no fault or action as the cause. Both ignore MeasureFrom.
 	ShedJoinCount              int64 `json:"shed_join_count"`
 	UnplannedReconnectionCount int64 `json:"unplanned_reconnection_count"`
+	// UnplannedReconnections has that count by the start of its interval and by its cause.
+	UnplannedReconnections map[string]int64 `json:"unplanned_reconnections,omitempty"`
 	// ExcludedPairCount counts the sender-receiver pairs that JoinToDecrypt leaves out because the
 	// peer was cut off or interrupted.
 	ExcludedPairCount int64 `json:"excluded_pair_count"`
@@ -137,6 +139,7 @@ func (r *Report) Merge(other *Report) {
 	r.AbandonedJoinCount += other.AbandonedJoinCount
 	r.ShedJoinCount += other.ShedJoinCount
 	r.UnplannedReconnectionCount += other.UnplannedReconnectionCount
+	addCounts(&r.UnplannedReconnections, other.UnplannedReconnections)
 	r.ExcludedPairCount += other.ExcludedPairCount
 
 	r.HealToConvergence.Merge(&other.HealToConvergence)

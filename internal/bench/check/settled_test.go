@@ -25,7 +25,7 @@ func TestSettledSetAgreesWithIsSettled(t *testing.T) {
 		for step := range 100 {
 			now, d := time.Duration(step)*time.Second, c.devices[random.IntN(len(c.devices))]
 			actions := []func(time.Duration){
-				d.RecordConnect, d.RecordDisconnect, d.RecordInterruption, d.RecordResumption, d.RecordLeaveRequest,
+				d.RecordConnect, func(now time.Duration) { d.RecordDisconnect(now, "EOF") }, d.RecordInterruption, d.RecordResumption, d.RecordLeaveRequest,
 				func(now time.Duration) { d.RecordJoinRequest(now, MembershipID{byte(step)}, true) },
 				func(now time.Duration) { d.RecordJoinReceipt(now, nil) },
 				func(now time.Duration) { d.RecordMembershipEnd(now, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED) },

@@ -186,6 +186,7 @@ func (d *device) newObserver() *client.Observer {
 }
 
 func (d *device) observeConnection() {
+	d.link.activeNodeIndex.Store(d.link.nodeIndex.Load())
 	if !d.lobby.deferConnection(true) {
 		d.recordConnection()
 	}

@@ -27,6 +27,7 @@ const (
 	fieldFrame // with the outcome
 	fieldReceipt
 	fieldDelay
+	fieldCause
 )
 
 var fieldsByKind = [recordKindCount]fieldSet{
@@ -35,6 +36,7 @@ var fieldsByKind = [recordKindCount]fieldSet{
 	recordLockoutAttempt: fieldMembership | fieldFrame,
 	recordBanReceipt:     fieldReceipt,
 	recordUnsavedBan:     fieldReceipt,
+	recordDisconnect:     fieldCause,
 	recordNodeLoss:       fieldDelay,
 	recordJoinRequest:    fieldMembership,
 	recordJoinReceipt:    fieldReceipt,
@@ -108,6 +110,10 @@ func (e *recordEncoder) encodeRecord(r *record) {
 		e.appendNumber(uint64(len(r.receipt.GetEventId())))
 		e.batch = append(e.batch, r.receipt.GetEventId()...)
 	}
+	if fields&fieldCause != 0 {
+		e.appendNumber(uint64(len(r.cause)))
+		e.batch = append(e.batch, r.cause...)
+	}
 }
 
 func (e *recordEncoder) appendNumber(number uint64) { e.batch = binary.AppendUvarint(e.batch, number) }
@@ -177,6 +183,9 @@ func (d *recordDecoder) decodeRecord(r *record) error {
 	if fields&fieldReceipt != 0 {
 		r.receipt = &pb.Receipt{IsMirrored: d.readNumber("is_mirrored", 1) == 1}
 		r.receipt.EventId = bytes.Clone(d.readBytes(int(d.readNumber("event ID size", math.MaxInt32))))
+	}
+	if fields&fieldCause != 0 {
+		r.cause = string(d.readBytes(int(d.readNumber("cause size", math.MaxInt32))))
 	}
 	return d.err
 }

@@ -42,6 +42,9 @@ func drawRecord(t *rapid.T) record {
 	if fields&fieldReceipt != 0 {
 		r.receipt = &pb.Receipt{EventId: rapid.SliceOfN(rapid.Byte(), 1, 40).Draw(t, "eventID"), IsMirrored: rapid.Bool().Draw(t, "isMirrored")}
 	}
+	if fields&fieldCause != 0 {
+		r.cause = rapid.String().Draw(t, "cause")
+	}
 	return r
 }
 

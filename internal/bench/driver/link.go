@@ -37,6 +37,8 @@ type accessLink struct {
 	stalledUntil, offlineUntil, frozenUntil atomic.Int64
 	// nodeIndex is that of the node from which it read last, and has read since the time nodeSince.
 	nodeIndex, nodeSince atomic.Int64
+	// activeNodeIndex is that of the SDK's active connection. nodeIndex changes earlier, during the handshake of its replacement.
+	activeNodeIndex atomic.Int64
 	// isDiallingMove keeps the node while the SDK reads from the target of a move, which is not yet its connection.
 	isDiallingMove atomic.Bool
 
@@ -91,6 +93,7 @@ func (l *accessLink) selectMoveTarget() {
 		connection.isMoveSource.Store(connection != l.newest)
 	}
 	l.setNode(l.newest.node, l.newest.openedAt)
+	l.activeNodeIndex.Store(int64(l.newest.node.Index))
 }
 
 // getDelay returns how long it is at least until both blockedUntil and any isolation of node have passed.

@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -62,12 +64,19 @@ func (d *device) recordNodeLoss(f *fault.NodeFault) {
 }
 
 // observeDisconnection can precede followNodeLoss, since a killed node closes its connections at once.
-func (d *device) observeDisconnection(error) {
+func (d *device) observeDisconnection(cause error) {
 	if d.lobby.deferConnection(false) {
 		return
 	}
 	d.recordLossOfOwnNode()
-	d.recordNow(record{kind: recordDisconnect})
+	d.recordNow(record{kind: recordDisconnect, cause: d.link.describeDisconnection(cause)})
+}
+
+// numberPattern matches the words of an error that differ between devices, such as addresses and durations.
+var numberPattern = regexp.MustCompile(`\S*\d\S*`)
+
+func (l *accessLink) describeDisconnection(cause error) string {
+	return fmt.Sprintf("server %d, node %d: %s", l.server, l.activeNodeIndex.Load(), numberPattern.ReplaceAllString(fmt.Sprint(cause), "#"))
 }
 
 // observeMoveEnd gives the checker no record of the move, so that excuses nothing. The target may have been lost just after it answered the resume.

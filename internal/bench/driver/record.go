@@ -94,6 +94,7 @@ type record struct {
 	frame       check.Frame
 	outcome     check.Outcome
 	receipt     *pb.Receipt
+	cause       string
 }
 
 // callChecker applies the records of one call to its check.Call.
@@ -182,7 +183,7 @@ func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 	case recordConnect:
 		device.RecordConnect(r.at)
 	case recordDisconnect:
-		device.RecordDisconnect(r.at)
+		device.RecordDisconnect(r.at, r.cause)
 	case recordNodeLoss:
 		device.RecordNodeLoss(r.at, r.at-r.delay)
 	case recordInterruption:

@@ -53,6 +53,7 @@ type Group struct {
 	AbandonedJoinCount         int64             `json:"abandoned_join_count"`
 	ShedJoinCount              int64             `json:"shed_join_count"`
 	UnplannedReconnectionCount int64             `json:"unplanned_reconnection_count"`
+	UnplannedReconnections     map[string]int64  `json:"unplanned_reconnections,omitempty"`
 	ExcludedPairCount          int64             `json:"excluded_pair_count"`
 	UnfinishedSampleCount      int64             `json:"unfinished_sample_count"`
 	KeyDeliveryCount           int64             `json:"key_delivery_count"`
@@ -197,6 +198,7 @@ func buildGroup(result *driver.GroupResult) Group {
 		AbandonedJoinCount:         checked.AbandonedJoinCount,
 		ShedJoinCount:              checked.ShedJoinCount,
 		UnplannedReconnectionCount: checked.UnplannedReconnectionCount,
+		UnplannedReconnections:     checked.UnplannedReconnections,
 		ExcludedPairCount:          checked.ExcludedPairCount,
 		UnfinishedSampleCount:      checked.UnfinishedSampleCount,
 		KeyDeliveryCount:           checked.KeyDeliveryCount,

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -10,6 +11,9 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 )
+
+// maxSummaryCauseCount bounds a group's lines about unplanned reconnections.
+const maxSummaryCauseCount = 8
 
 // WriteSummary writes the report's main figures as text.
 func (r *Report) WriteSummary(output io.Writer) error {
@@ -92,6 +96,12 @@ func (g Group) writeSummary(table io.Writer, name string) {
 		writeDistribution(table, row.label, row.Distribution)
 	}
 	fmt.Fprintf(table, "  %d incomplete joins, %d shed joins, %d unplanned reconnections\n", g.IncompleteJoinCount, g.ShedJoinCount, g.UnplannedReconnectionCount)
+	causes := slices.SortedFunc(maps.Keys(g.UnplannedReconnections), func(a, b string) int {
+		return cmp.Or(cmp.Compare(g.UnplannedReconnections[b], g.UnplannedReconnections[a]), cmp.Compare(a, b))
+	})
+	for _, cause := range causes[:min(len(causes), maxSummaryCauseCount)] {
+		fmt.Fprintf(table, "    %d from %s\n", g.UnplannedReconnections[cause], terminal.Escape(cause))
+	}
 	fmt.Fprintf(table, "  %d key deliveries, %.0f bytes/s per device (%.0f per sender, %.0f per listener)\n", g.KeyDeliveryCount, g.DeviceBytesPerS, g.SenderBytesPerS, g.ListenerBytesPerS)
 	fmt.Fprintf(table, "  frames: %d sent, %d withheld, %d decrypted, %d undecryptable; between settled members %d withheld, %d undecryptable\n",
 		g.Frames.Sent, g.Frames.Withheld, g.Frames.Decrypted, g.Frames.Undecryptable, g.SettledFrames.Withheld, g.SettledFrames.Undecryptable)
