@@ -114,7 +114,7 @@ type sendWindow struct {
 	baseRoundTrip time.Duration
 	roundTrip     time.Duration
 	baselineAt    clock.Time
-	// isDraining makes all windowed lanes share one laneReserve until a probe gives a new baseline.
+	// isDraining makes all windowed lanes share one laneReserve, and gives LaneEvents another, until a probe gives a new baseline.
 	isDraining bool
 }
 
@@ -150,8 +150,10 @@ func (w *sendWindow) getAllowance(lane Lane) int64 {
 	switch {
 	case lane == LaneRestrictions:
 		return math.MaxInt64
+	case lane == LaneEvents && w.isDraining:
+		return laneReserve - w.getEventFlightSize()
 	case lane == LaneEvents:
-		return max(w.size, w.eventFloorSize) - (w.sent[lane] - w.acked[lane]) // No other lane delays it.
+		return max(w.size, w.eventFloorSize) - w.getEventFlightSize() // No other lane delays it.
 	case w.isDraining && lane == LaneMirrorBacklog:
 		return w.getBacklogReserve() - w.getBacklogFlightSize()
 	case w.isDraining:
@@ -185,7 +187,7 @@ func (w *sendWindow) endBatch(now clock.Time) int64 {
 	}
 	flightSize := w.getFlightSize()
 	// A backlog keeps laneReserve and a frame header in flight during a drain, so the limit is not divided by shareCount.
-	isDrained := w.isDraining && w.getWindowedFlightSize() <= minWindowSize
+	isDrained := w.isDraining && max(w.getWindowedFlightSize(), w.getEventFlightSize()) <= minWindowSize
 	// A refill lasts, so one that counted as an empty path would keep laneReserve queued on a thin one.
 	isEmpty := flightSize <= laneReserve && w.getBacklogFlightSize() == 0
 	w.probes = append(w.probes, probe{
@@ -275,8 +277,10 @@ func (w *sendWindow) getBacklogFlightSize() int64 {
 	return w.sent[LaneMirrorBacklog] - w.acked[LaneMirrorBacklog]
 }
 
+func (w *sendWindow) getEventFlightSize() int64 { return w.sent[LaneEvents] - w.acked[LaneEvents] }
+
 func (w *sendWindow) getWindowedFlightSize() int64 {
-	return w.getFlightSize() - (w.sent[LaneEvents] - w.acked[LaneEvents]) - (w.sent[LaneRestrictions] - w.acked[LaneRestrictions])
+	return w.getFlightSize() - w.getEventFlightSize() - (w.sent[LaneRestrictions] - w.acked[LaneRestrictions])
 }
 
 func (w *sendWindow) getTargetDelay() time.Duration {

@@ -74,3 +74,36 @@ func TestBackloggedLinkEndsItsDrainWithinThreeRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+// A baseline that included the events' own queue would double that queue at each drain.
+func TestBacklogOfEventsDoesNotLengthenItsOwnQueue(t *testing.T) {
+	const bytesPerSecond, latency, step = 70_000, 20 * time.Millisecond, 10 * time.Millisecond
+	type arrival struct {
+		number int64
+		at     clock.Time
+	}
+	var w sendWindow
+	var arrivals []arrival
+	w.forgetCapacity()
+	idleAt := clock.Epoch
+	for now := clock.Epoch; now.Sub(clock.Epoch) < 10*time.Minute; now = now.Add(step) {
+		for ; len(arrivals) > 0 && now >= arrivals[0].at.Add(latency); arrivals = arrivals[1:] {
+			if err := w.observeAck(arrivals[0].number, arrivals[0].at, now); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if size := min(w.beginBatch(now), w.getAllowance(LaneEvents)); size > 0 {
+			w.recordSent(LaneEvents, size)
+			idleAt = max(idleAt, now).Add(time.Duration(size) * time.Second / bytesPerSecond)
+			if number := w.endBatch(now); number != 0 {
+				arrivals = append(arrivals, arrival{number, idleAt.Add(latency)})
+			}
+		}
+		if delay := idleAt.Sub(now); now.Sub(clock.Epoch) > baselineLifetime && delay > maxTargetDelay {
+			t.Fatalf("after %v the path queues %v, expected at most %v", now.Sub(clock.Epoch), delay, maxTargetDelay)
+		}
+	}
+	if rate := w.sent[LaneEvents] / 600; rate < bytesPerSecond*95/100 {
+		t.Errorf("the link carried %d bytes a second, expected 95%% of %d", rate, bytesPerSecond)
+	}
+}

@@ -25,3 +25,4 @@
 - [A dead relay held up a report of lapsed leases](dead-relay-holds-a-lapse-report.md)
 - [A server's first join was late after many past members](first-join-after-many-members.md)
 - [Two servers that entered a room together got each other's members after 5.3 s](introduced-request-is-dropped.md)
+- [A backlog of events doubled the queue of a thin link at each drain](events-lengthen-their-own-queue.md)
