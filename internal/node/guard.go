@@ -303,7 +303,7 @@ func (n *Node) leaveGroup() error {
 	}
 	n.endLeadership()
 	n.guard.clearVerification()
-	n.raft = nil
+	n.raft, n.hasDrawnID = nil, false
 	previous := n.log.state
 	n.log.state, n.group = newEmptyState()
 	if n.conflict.isYielding {

@@ -105,8 +105,10 @@ func (n *Node) advanceJoin() error {
 		n.setWaitReason("it is waiting for " + n.describeMissingNodes())
 	case leader != nil && !n.hasOwnDatabase:
 		n.options.Logger.Info("joining the other nodes", "leader", leader.address)
-		if err := n.createState(leader.groupID); err != nil {
-			return err
+		if !n.hasDrawnID || n.log.state.GroupId != leader.groupID { // Each further ID costs the leader two commits.
+			if err := n.createState(leader.groupID); err != nil {
+				return err
+			}
 		}
 		return n.rejoinGroup()
 	case hasGroup:
@@ -207,6 +209,7 @@ func (n *Node) createGroup() error {
 
 // createState gives the node a new ID. The ID takes effect only once the store also has the state of the group.
 func (n *Node) createState(groupID uint64) error {
+	n.hasDrawnID = true
 	n.log.state = &pb.NodeState{
 		NodeId: drawID(), GroupId: groupID, Address: n.options.Address,
 		ServerName: n.options.ServerName, PublicKey: n.options.Links.GetPublicKey(), TermStarts: []*pb.LogPosition{{}},

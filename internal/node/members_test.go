@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -39,6 +41,29 @@ func TestLeaderListsANodeWithoutSpaceForACopy(t *testing.T) {
 		g.requireRows(rows, followers[0])
 		if hasProblem() {
 			t.Error("the problem is still listed after the copy")
+		}
+	})
+}
+
+// Each new ID costs the leader two commits, so a leader with a slow disk would never complete that join.
+func TestJoiningNodeKeepsItsIDWhileTheLeaderIsSilent(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
+		joiner := followers[0]
+		getID := func() (id uint64) {
+			requireNoError(t, joiner.node.call(g.t.Context(), func() error { id = joiner.node.log.state.NodeId; return nil }))
+			return id
+		}
+		joiner.lacksCopySpace.Store(true)
+		joiner.restartWith(vfs.NewCrashableMem())
+		g.waitUntil(10*time.Second, "node ID", func() bool { return getID() != 0 })
+		expected := getID()
+		g.network.Cut(leader.name, joiner.name)
+		time.Sleep(2 * silenceTimeout)
+		g.network.HealAll()
+		joiner.lacksCopySpace.Store(false)
+		g.waitUntilReady(g.machines...)
+		if id := getID(); id != expected {
+			t.Errorf("the node has joined with the ID %x, expected its first ID %x", id, expected)
 		}
 	})
 }

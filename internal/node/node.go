@@ -116,9 +116,11 @@ type Node struct {
 	raft *raft.RawNode
 	// hasOwnDatabase is set for a store that is not blank and belongs to no group.
 	hasOwnDatabase bool
-	guard          guard
-	conflict       branchConflict
-	peers          map[string]*peer
+	// hasDrawnID is set from createState until the node discards its log, whose entries it may have acknowledged under that ID.
+	hasDrawnID bool
+	guard      guard
+	conflict   branchConflict
+	peers      map[string]*peer
 	// leadership is set from the first entry of its term that this node commits as the leader.
 	leadership *Leadership
 	// endedTerm is the last term in which this node stopped serving as the leader, at endedAt.

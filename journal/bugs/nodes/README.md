@@ -64,3 +64,4 @@
 - [A user exceeded `max_devices_per_user` while the user index was built](device-limit-during-a-migration.md)
 - [A stream that began after a failover had the live members of connected servers as absent](stream-after-a-failover-lacks-members.md)
 - [A failover disconnected a device that had moved](failover-disconnects-a-moved-device.md)
+- [A wiped node drew a new ID whenever its leader was briefly silent](joining-node-redraws-its-id.md)

@@ -36,7 +36,7 @@ Four silent devices stayed for over 30 s, up to 38 s in the three printed cases.
 ## Leads
 
 - **A wiped node joins repeatedly under a leader with a slow disk.** In seed 20007 of `TestSlowMachineSchedules`, seen once, a leader with an fsync of 0.73 s removed and added it for 10 s, and listed a peer's join after 5.4 s.
-  By reading, `advanceJoin` gives up its group whenever the leader is briefly unreachable, and the next attempt has a new node ID. It is not fixed, and has no test.
+  By reading, `advanceJoin` gives up its group whenever the leader is briefly unreachable, and the next attempt has a new node ID. That is [fixed](../../bugs/nodes/joining-node-redraws-its-id.md).
 - A slow node could ask its devices to move instead of closing them, which would mute nobody.
 - A leader with an fsync of 800 ms kept leading for 20 s, since the other voters had been slow half a minute before. Joins took 1.7 s.
 - The benchmark's checker does not treat `UNSPECIFIED` as final, since the SDKs of 0.4 still give it.
