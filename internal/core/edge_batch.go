@@ -80,7 +80,7 @@ func (r *edgeBatchRun) enqueueTask() *edgeTask {
 	e, t := r.link.engine, &edgeTask{task: task{lane: edgeLane, needsCommit: r.needsCommit}}
 	t.change = func() (err error) {
 		isFirstStep := true
-		for startedAt := e.loop.Now; err == nil && r.hasReadyStep() && (isFirstStep || e.options.Clock.Now().Sub(startedAt) < maxTaskDuration); isFirstStep = false {
+		for startedAt := e.loop.Now; err == nil && r.hasReadyStep() && (isFirstStep || e.options.Clock.Now().Sub(startedAt) < e.taskDuration); isFirstStep = false {
 			err = e.runIteration(func() error {
 				if isFirstStep && r.startedAt != 0 {
 					if e.loop.Now.Sub(r.startedAt) >= slowBatchDuration {

@@ -125,6 +125,8 @@ type Engine struct {
 	stopped chan struct{}
 	// takeover runs completeTakeover.
 	takeover sync.WaitGroup
+	// senders has the *sender of each senderKey whose link is up.
+	senders sync.Map
 	// isGraceOver is that of the last finalisation. Most resumes of a grace period find their memberships, and read no rows.
 	isGraceOver atomic.Bool
 
@@ -134,6 +136,8 @@ type Engine struct {
 	recovery *recovery.Machine
 
 	graphs *graph.Pool
+	// taskDuration is the time after which a task of several iterations starts no further one.
+	taskDuration time.Duration
 
 	replication *replication.Machine
 	peers       map[string]*peer
@@ -196,7 +200,9 @@ func New(options Options) (*Engine, error) {
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
 		GetSigningKey: options.GetSigningKey, Directory: options.Directory, GetQueuedSize: e.getQueuedSize, GetEventAllowance: e.getEventAllowance,
-		IsBehind:        func() bool { return e.calls.IsOverloaded() || e.rooms.Deferred.Count() > 0 },
+		IsBehind: func(p *replication.Peer) bool {
+			return e.calls.IsOverloaded() || e.rooms.Deferred.Count() > 0 || e.peerPriority.lateAt[p.Name] != 0
+		},
 		ServerStartedAt: e.recovery.GetStartTime(), CreatedAt: options.Clock.Now(),
 	})
 	rules, err := options.Store.ListAccessRules()

@@ -31,8 +31,11 @@ var laneNames = [laneCount]string{"commit", "control", "edge", "peer", "write", 
 const (
 	// laneCapacity only saves wake-ups: further submitters wait in order too.
 	laneCapacity = 64
-	// maxTaskDuration is the time after which a task of submitGroup starts no further change.
-	maxTaskDuration       = 2 * time.Millisecond
+	// maxTaskDuration is the time after which a task of several iterations starts no further one, unless a peer is late.
+	maxTaskDuration = 2 * time.Millisecond
+	// While a peer is late, that time is up to tasksPerFinalization finalisations, and at most maxLateTaskDuration.
+	tasksPerFinalization  = 8
+	maxLateTaskDuration   = 250 * time.Millisecond
 	maxLoggedSuspectCount = 10
 )
 
@@ -52,6 +55,7 @@ func (e *Engine) startLoop() {
 	for index := range e.lanes {
 		e.lanes[index] = make(chan *task, laneCapacity)
 	}
+	e.taskDuration = maxTaskDuration
 	e.loop.ReportProgress = func() { e.options.Metrics.progressCount.Add(1) }
 	go e.runLoop()
 }
@@ -71,25 +75,37 @@ func (e *Engine) runLoop() {
 		e.runTask(next)
 		duration := time.Since(startedAt)
 		e.options.Metrics.laneDurations[next.lane].Add(int64(duration))
-		timeSlice.recordTask(next.lane, duration, len(e.lanes[peerLane]) > 0)
+		if next.lane == commitLane {
+			e.taskDuration = computeTaskDuration(e.taskDuration, duration, len(e.peerPriority.lateAt) > 0)
+		}
+		timeSlice.recordTask(next.lane, duration, e.taskDuration, len(e.lanes[peerLane]) > 0)
 	}
 }
 
-// peerTimeSlice lets peerLane keep the loop for as long as the other lanes have just made it wait, up to maxTaskDuration. A hundred
+// computeTaskDuration returns Engine.taskDuration after a finalisation. One follows each task, so with short tasks a slow loop would
+// spend most of its time on them and on ticks, however long its queues are. The result at most doubles, since one large batch proves no slow loop.
+func computeTaskDuration(previous, finalizationDuration time.Duration, isPeerLate bool) time.Duration {
+	if !isPeerLate {
+		return maxTaskDuration
+	}
+	return max(min(tasksPerFinalization*finalizationDuration, 2*previous, maxLateTaskDuration), maxTaskDuration)
+}
+
+// peerTimeSlice lets peerLane keep the loop for as long as the other lanes have just made it wait, up to maxCredit. A hundred
 // peers have one short task each, and each would otherwise wait for a finalisation and a long task of an edge.
 type peerTimeSlice struct {
 	credit    time.Duration
 	isRunning bool
 }
 
-func (t *peerTimeSlice) recordTask(finished lane, duration time.Duration, isPeerWaiting bool) {
+func (t *peerTimeSlice) recordTask(finished lane, duration, maxCredit time.Duration, isPeerWaiting bool) {
 	switch {
 	case !isPeerWaiting:
 		t.credit = 0
 	case finished == peerLane:
 		t.credit = max(t.credit-duration, 0)
 	default:
-		t.credit = min(t.credit+duration, maxTaskDuration)
+		t.credit = min(t.credit+duration, maxCredit)
 	}
 	t.isRunning = finished == peerLane && t.credit > 0
 }
@@ -198,7 +214,7 @@ func (t *task) await(e *Engine) error {
 // process each task costs its submitter a pass of the scheduler; see journal/decisions/failures/lock-convoys.md. It stops at the first error.
 func (e *Engine) submitGroup(group task, count int, change func(index int) error) (runCount int, duration time.Duration, err error) {
 	group.change = func() (err error) {
-		for startedAt := e.loop.Now; runCount < count && err == nil && duration < maxTaskDuration; runCount++ {
+		for startedAt := e.loop.Now; runCount < count && err == nil && duration < e.taskDuration; runCount++ {
 			err = e.runIteration(func() error { return change(runCount) })
 			duration = e.options.Clock.Now().Sub(startedAt)
 		}

@@ -84,6 +84,9 @@ func (e *Engine) HandleLinkDown(link federation.Link) {
 	_ = e.update(func() error {
 		p := e.ensurePeer(link.GetPeerName())
 		p.link, p.hasFreshRenewal, p.fragments = nil, false, &inbound.FragmentBuffer{}
+		for _, lane := range []federation.Lane{federation.LaneEvents, federation.LaneHistory, federation.LaneRestrictions} {
+			e.senders.Delete(senderKey{link, lane})
+		}
 		e.replication.HandleLinkDown(p.Peer)
 		e.options.Metrics.replicationLag.DeleteLabelValues(p.Name)
 		return nil

@@ -5,13 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 const (
-	// latePeerWait is the wait of a message within this server from which its peer is late. A key needs a renewal of under 6 s (P5).
-	latePeerWait = 500 * time.Millisecond
+	latePeerWait = inbound.LateWait
 	// latePeerTimeout ends the lateness of a peer of which no further message is applied.
 	latePeerTimeout = 3 * time.Second
 	// mirrorPacingInterval is the least time for each join or update while the mirrors are behind.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,27 +21,17 @@ import (
 
 // This file applies the inputs of package inbound.
 
+// errLinkClosed drops the rest of a closed link's inputs. The next link is silent until then, so its peer would take this server for cut off (P3).
+var errLinkClosed = errors.New("the link has closed")
+
 // HandleMessages implements federation.Handler for the events, history and restrictions lanes. An error closes the link.
 func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, frames []federation.Message) error {
-	from := &sender{link: link, lane: lane}
 	receivedAt := e.options.Clock.Now()
-	var backlog <-chan struct{}
-	var fragments *inbound.FragmentBuffer
 	loopLane, isRestriction := peerLane, lane == federation.LaneRestrictions
 	if isRestriction {
 		loopLane = controlLane
 	}
-	err := e.submit(&task{lane: loopLane, change: func() error {
-		from.peer, from.hasReplayed = e.ensurePeer(link.GetPeerName()), e.recovery.HasReplayed()
-		backlog, fragments = from.queueDrained, from.fragments
-		if e.loop.Pipeline.IsFull() && !isRestriction {
-			backlog = e.loop.Pipeline.GetReleased()
-		}
-		return nil
-	}})
-	if err == nil && backlog != nil {
-		err = e.waitForSignal(context.Background(), backlog)
-	}
+	from, err := awaitSender(e, senderKey{link, lane}, loopLane)
 	if err != nil {
 		return err
 	}
@@ -50,11 +41,52 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 	}
 	return inbound.HandleFrames(inbound.Options{
 		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: quota, Stopped: e.stopped, Store: e.options.Store,
-		Fragments: fragments, ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt, WaitForDowntime: func() { waitForDowntime(e.loop.ElapsedClock, e.options.Clock) },
+		Fragments: from.linkFragments, ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt, WaitForDowntime: func() { waitForDowntime(e.loop.ElapsedClock, e.options.Clock) },
 		Apply: func(inputs []inbound.Input) (int, time.Duration, error) {
-			return e.submitGroup(task{lane: loopLane, needsCommit: true}, len(inputs), func(index int) error { return from.applyInput(inputs[index]) })
+			count, duration, err := e.submitGroup(task{lane: loopLane, needsCommit: true}, len(inputs), func(index int) error {
+				defer from.updateBacklog()
+				return from.applyInput(inputs[index])
+			})
+			if err == nil && count < len(inputs) && !isRestriction && federation.IsClosed(link) {
+				err = errLinkClosed
+			}
+			return count, duration, err
 		},
 	}, frames)
+}
+
+// awaitSender returns when the lane may apply further messages. It needs a task only if the previous ones have left a reason to wait,
+// since each costs a late peer one more turn of all peers.
+func awaitSender(e *Engine, key senderKey, loopLane lane) (*sender, error) {
+	if known, isKnown := e.senders.Load(key); isKnown {
+		if from := known.(*sender); from.hasReplayed && from.backlog == nil {
+			return from, nil
+		}
+	}
+	from := &sender{link: key.link, lane: key.lane}
+	err := e.submit(&task{lane: loopLane, change: func() error {
+		from.peer, from.hasReplayed = e.ensurePeer(key.link.GetPeerName()), e.recovery.HasReplayed()
+		from.linkFragments = from.fragments
+		if from.updateBacklog(); from.peer.link == key.link {
+			e.senders.Store(key, from)
+		}
+		return nil
+	}})
+	if err == nil && from.backlog != nil {
+		err = e.waitForSignal(context.Background(), from.backlog)
+	}
+	return from, err
+}
+
+func (from *sender) updateBacklog() {
+	if from.backlog = from.queueDrained; from.engine.loop.Pipeline.IsFull() && from.lane != federation.LaneRestrictions {
+		from.backlog = from.engine.loop.Pipeline.GetReleased()
+	}
+}
+
+type senderKey struct {
+	link federation.Link
+	lane federation.Lane
 }
 
 // sender is the lane of a peer's link that carried an input.
@@ -62,6 +94,10 @@ type sender struct {
 	*peer
 	link federation.Link
 	lane federation.Lane
+	// linkFragments is peer.fragments, for use outside the event loop.
+	linkFragments *inbound.FragmentBuffer
+	// backlog is nil, or closed when the lane's next messages may be applied.
+	backlog <-chan struct{}
 	// hasReplayed is that of the recovery before the inputs were read.
 	hasReplayed bool
 	// chargedMessage is the last message that was added to the peer's queuedSize.

@@ -91,6 +91,14 @@ func GetEventProgress(link Link) (progress EventProgress) {
 	return progress
 }
 
+// IsClosed reports whether link has ended. Its successor is announced only when the Handler has returned.
+func IsClosed(link Link) bool {
+	closable, isClosable := link.(interface{ IsClosed() bool })
+	return isClosable && closable.IsClosed()
+}
+
+func (s *session) IsClosed() bool { return s.isClosed.Load() }
+
 // GetProtocolVersion returns the LinkHello.protocol_version of the peer of link. A Link without a handshake has that of this release.
 func GetProtocolVersion(link Link) uint32 {
 	if versioned, hasHandshake := link.(interface{ GetProtocolVersion() uint32 }); hasHandshake {

@@ -104,7 +104,7 @@ func (r *receiver) addRequest(body any) error {
 // applyPending stops at the first error. After each call of Apply, the peer waits if it has used more than its share of
 // the core. Measuring the time covers every cost that counting messages misses, such as loading a room.
 func (r *receiver) applyPending() error {
-	inputs := r.pending
+	inputs := dropSuperseded(r.pending, r.ReceivedAt)
 	r.pending = nil
 	for len(inputs) > 0 {
 		appliedCount, duration, err := r.Apply(inputs)

@@ -27,8 +27,8 @@ type Options struct {
 	GetQueuedSize func(*Peer) int
 	// GetEventAllowance returns how many more bytes on that lane the peer can apply in time.
 	GetEventAllowance func(*Peer) int
-	// IsBehind reports whether this server has more work than it can do in time.
-	IsBehind func() bool
+	// IsBehind reports whether this server has more work than it can do in time, or is late with the messages of p.
+	IsBehind func(p *Peer) bool
 }
 
 // Directory knows the servers of the federation. An active one is listed and not revoked.

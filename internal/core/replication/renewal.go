@@ -118,9 +118,8 @@ func (s *skippedRenewals) sendPrevious(m *Machine) {
 // listUnreachableOrigins returns the servers whose renewals the peers should forward. While this server is behind, those of a
 // linked one are in its own queues, which the forwarded ones would only lengthen.
 func (m *Machine) listUnreachableOrigins() (names []string) {
-	isBehind := m.options.IsBehind()
 	for _, p := range m.peers {
-		if p.sharedRoomCount > 0 && m.lacksRenewals(p) && (!isBehind || !p.isLinked || p.hasHiddenAbsentEntry) {
+		if p.sharedRoomCount > 0 && m.lacksRenewals(p) && (!p.isLinked || p.hasHiddenAbsentEntry || !m.options.IsBehind(p)) {
 			names = append(names, p.Name)
 		}
 	}

@@ -78,7 +78,7 @@ func TestServerThatIsBehindAsksOnlyForTheRenewalsOfUnlinkedPeers(t *testing.T) {
 	s.HandleLinkDown(s.EnsurePeer("c"))
 	s.SetTime(s.now.Add(2 * outageThreshold))
 	for isBehind, expected := range map[bool][]string{false: {"b", "c"}, true: {"c"}} {
-		s.options.IsBehind = func() bool { return isBehind }
+		s.options.IsBehind = func(*Peer) bool { return isBehind }
 		if names := slices.Sorted(slices.Values(s.listUnreachableOrigins())); !slices.Equal(names, expected) {
 			t.Errorf("with isBehind %t, the unreachable origins are %v, expected %v", isBehind, names, expected)
 		}

@@ -37,3 +37,4 @@
 - [A joiner lacked the members of a peer with a slow fsync](slow-peer-commits-hold-members.md)
 - [A server that was behind expired the live members of a connected peer early](late-renewals-expire-early.md)
 - [A slow start ended the memberships whose resumes waited behind Opens](resumes-behind-opens.md)
+- [A slow server looked cut off after it had replaced a link](replaced-link-looks-cut-off.md)

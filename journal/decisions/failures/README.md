@@ -48,6 +48,7 @@
 | [undecided-entries](undecided-entries.md) | A failover neither removes nor adds a member that it is unsure of |
 | [panics](panics.md) | A panic restarts the core, and its suspects are refused |
 | [unsaved-restrictions](unsaved-restrictions.md) | A restriction succeeds only once it is saved |
+| [slow-event-loop](slow-event-loop.md) | A slow event loop's backlog must not feed itself |
 | [peer-backlog](peer-backlog.md) | Restrictions and renewals pass a slow server's backlog |
 | [ranking-two-copies](ranking-two-copies.md) | A duplicate proof is judged by the logs as they are now |
 | [dial-sweep](dial-sweep.md) | A device without a connection dials every URL within 5 s |

@@ -1,0 +1,22 @@
+# A slow event loop's backlog must not feed itself
+
+**Problem.** About 1 seed in 5 of `TestOverloadedMachineSchedules` had late events, and 1 in 30 a disagreement, an expiry or a ghost. The cause was taken to be plain lack of capacity.
+A trace of each task in seed 6051 showed otherwise. In 30 s the slow server ran 216 finalisations and 108 ticks or other control tasks for 138 inputs of its peers, of which 5 were events.
+
+| Waste | Invariant |
+| --- | --- |
+| It named peers as unreachable whose renewals were in its own queue, so the others sent a summary of each room every 2 s | It asks for no forwarded renewal of a linked peer whose messages wait here |
+| It applied every old renewal and summary | Of a late series, only the last apply. An event ends a series, since a renewal dates the leave behind it |
+| A task had one input, and a finalisation followed it | While a peer is late, a task lasts up to eight finalisations, within 250 ms |
+| Each batch of a link began with a task that only read the backlog | The previous batch's last input reads it |
+| It applied the rest of a closed link's batch | [The rest is dropped](../../bugs/overload/replaced-link-looks-cut-off.md) |
+
+| Option, by reasoning | Why not |
+| --- | --- |
+| Longer tasks only for peers | Resumes and keep-alives would get 2 ms in each 250 ms. Edges get the same duration, so the shares stay |
+| All inputs of a task in one iteration | The simulation charges each iteration, so that would only weaken the fault |
+| Longer tasks at all times | A large batch has a long finalisation, which would lengthen the next batch. The duration at most doubles, and only while a peer is late |
+
+**Cost.** While a peer is late, a commit can wait for a task of 250 ms. Otherwise a peer's batch has one task fewer.
+
+**Tests.** `TestSlowEventLoopKeepsEveryPromiseBesideFivePeers`, which had over 3,000 violations, and `TestOnlyLateAndSupersededInputsAreDropped`.
