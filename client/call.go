@@ -206,7 +206,7 @@ func (c *Call) WaitJoined(ctx context.Context) (Receipt, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.waitUntil(ctx, func() bool {
-		return c.membership != nil && c.membership.receipt != nil && !c.membership.held.hasLateMember()
+		return c.membership != nil && c.membership.receipt != nil && !c.membership.hasLateMember()
 	}); err != nil {
 		return Receipt{}, fmt.Errorf("join %s: %w", c.roomID, err)
 	}
@@ -349,7 +349,7 @@ func (c *Call) computeState(now clock.Time) State {
 	state := State{Phase: Joined, IsMuted: c.membership.ring.IsSender() && now >= validUntil}
 	if !isHealthy || !c.isSynchronized && !c.isMoving() {
 		state.Phase, state.Err = Reconnecting, cmp.Or(err, c.lastRefusal)
-	} else if c.membership.held.hasLateMember() {
+	} else if c.membership.hasLateMember() {
 		state.Phase, state.Err = Reconnecting, errLateFrames
 	}
 	return state

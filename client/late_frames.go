@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/keyrecord"
+	"github.com/rollcall/rollcall/internal/keyring"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -97,6 +98,23 @@ func (h heldMembers) hasLateMember() bool {
 		}
 	}
 	return false
+}
+
+func (m *membership) hasLateMember() bool { return m.isOwnHeld || m.held.hasLateMember() }
+
+// showsOwnMembership reports whether the own membership cannot have ended over limits.RosterFreshness ago, given a snapshot or a delta.
+func showsOwnMembership(update keyring.Update, now clock.Time) bool {
+	return now.Sub(update.WrittenAt) <= maxFrameAge ||
+		slices.ContainsFunc(update.Confirmations, func(c keyring.Confirmation) bool { return now.Sub(c.ConfirmedAt) <= limits.RosterFreshness })
+}
+
+// releaseOwnMembership follows the application of update.
+func (c *Call) releaseOwnMembership(update keyring.Update, now clock.Time) {
+	if own := c.membership; own.isOwnHeld && showsOwnMembership(update, now) {
+		own.isOwnHeld = false
+		entry, _ := c.findEntry(own.id)
+		c.publishChange(RosterChange{Kind: MemberAdded, Member: own.describeMember(entry)})
+	}
 }
 
 // holdKeys copies the records of held members. The server does not repeat them, since the device acknowledges every record.

@@ -39,7 +39,7 @@ func (c *Call) GetMember(id MembershipID) (Member, bool) {
 }
 
 func (c *Call) findEntry(id MembershipID) (keyring.Member, bool) {
-	if c.membership == nil || c.endErr != nil {
+	if c.membership == nil || c.endErr != nil || c.membership.isOwnHeld && id == c.membership.id {
 		return keyring.Member{}, false
 	}
 	return c.membership.ring.GetMemberByID(id)
@@ -50,7 +50,9 @@ func (c *Call) listMembers() (members []Member) {
 		return nil
 	}
 	for entry := range c.membership.ring.ListMembers() {
-		members = append(members, c.membership.describeMember(entry))
+		if !c.membership.isOwnHeld || entry.ID != c.membership.id {
+			members = append(members, c.membership.describeMember(entry))
+		}
 	}
 	slices.SortFunc(members, compareMembers)
 	return members
@@ -167,6 +169,9 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 		return errors.New("snapshot: it lacks the device's own membership")
 	}
 
+	if !own.hasSnapshot {
+		own.isOwnHeld = !showsOwnMembership(update, now)
+	}
 	omissionReason := pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	if snapshot.IsSummary { // It also omits the listeners that are still in the call.
 		omissionReason = pb.LeaveReason_LEAVE_REASON_OUT_OF_VIEW
@@ -183,6 +188,7 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 	c.lobby.finish(now, snapshot.Version.GetReplicaId())
 	own.recordConfirmations(update, dating.ConvertTime(clock.Time(snapshot.KeepAliveAtUs)))
 	own.profiles, own.hasSnapshot = profiles, true
+	c.releaseOwnMembership(update, now)
 	own.applySummarySnapshot(snapshot, &c.observer)
 	own.replicaID, own.rosterCounter = snapshot.Version.GetReplicaId(), snapshot.Version.GetCounter()
 	c.finishSynchronization()
@@ -254,6 +260,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 		own.profiles.setProfile(members[index])
 	}
 	own.ring.ApplyDelta(now, update)
+	c.releaseOwnMembership(update, now)
 	if len(heldKeys) > 0 {
 		own.ring.ReceiveRecords(now, heldKeys, c.observer.KeyReceived)
 	}
@@ -320,7 +327,9 @@ func (c *Call) publishEntry(entry keyring.Member, member *pb.Member) {
 		}
 	}
 	if entry.ID == c.membership.id {
-		c.applyOwnRole(member.StageRole)
+		if c.applyOwnRole(member.StageRole); c.membership.isOwnHeld {
+			return
+		}
 	}
 	c.membership.forgetDeparture(entry.ID)
 	c.publishChange(RosterChange{Kind: kind, Member: newMember(entry.ID, member)})

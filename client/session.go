@@ -35,6 +35,8 @@ type membership struct {
 	previousPublicKey []byte
 	profiles          profileTable
 	held              heldMembers
+	// isOwnHeld keeps the own membership, which the ring needs at once, out of the roster while only late frames have listed it (P3).
+	isOwnHeld bool
 	// confirmationRequestedAt is when held last caused a keep-alive.
 	confirmationRequestedAt clock.Time
 	// identities has the checked identity key of each member that was asked for; nil for a bad
@@ -186,7 +188,7 @@ func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clo
 			c.connection, c.isSynchronized = nil, false
 		}
 		source.close(err)
-	} else if own := c.membership; own != nil && len(own.held) > 0 && now.Sub(dating.WrittenAt) > maxFrameAge && dating.WrittenAt >= own.confirmationRequestedAt {
+	} else if own := c.membership; own != nil && (len(own.held) > 0 || own.isOwnHeld) && now.Sub(dating.WrittenAt) > maxFrameAge && dating.WrittenAt >= own.confirmationRequestedAt {
 		own.confirmationRequestedAt = now
 		c.connector.requestKeepAlive(now) // Its answer has the confirmations for the held members.
 	}

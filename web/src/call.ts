@@ -196,7 +196,7 @@ export class Call {
    */
   getStage(): Stage {
     const membership = this.#getActiveMembership();
-    const role = membership?.roster.getMember(membership.id)?.stageRole ?? this.#stage.role;
+    const role = membership?.roster.ownMember?.stageRole ?? this.#stage.role;
     return (this.#stage = updateStage(this.#stage, role, membership?.queue ?? emptyQueue));
   }
 

@@ -18,6 +18,18 @@ export interface RosterDates {
   readonly ages: readonly Pick<RosterAge, "origin" | "ageMs">[];
 }
 
+/** Whether the own membership cannot have ended over `rosterFreshness` ago, given a snapshot or a delta. */
+export function showsOwnMembership(
+  { confirmations }: Pick<RosterDates, "confirmations">,
+  { writtenAt, convertTime }: FrameDates,
+  now: number,
+): boolean {
+  return (
+    now - writtenAt <= maxFrameAge ||
+    confirmations.some(({ confirmedAtUs }) => now - convertTime(confirmedAtUs) <= rosterFreshness)
+  );
+}
+
 /** The members that the server has added, and that may have left over `rosterFreshness` ago, by handle. */
 export class HeldMembers<Held extends Pick<Member, "handle" | "origin">> extends Map<
   number,

@@ -21,7 +21,7 @@ import type { LocalKey } from "./keyring/pairwise-cipher.js";
 import { smallCallSize } from "./keyring/policy.js";
 import { firstKeyTimeout } from "./keyring/policy.js";
 import type { BundlePlan } from "./keyring/sender.js";
-import { HeldMembers, maxFrameAge, type RosterDates } from "./late-frames.js";
+import { HeldMembers, maxFrameAge, type RosterDates, showsOwnMembership } from "./late-frames.js";
 import type { LobbyRoom } from "./lobby-room.js";
 import { type FindPin, Roster, type RosterRecord } from "./roster.js";
 import { decodeStageRole, emptyQueue, maySend, type StageRole } from "./stage.js";
@@ -155,12 +155,12 @@ export class Membership {
 
   /** It is "speaker" until the first snapshot. */
   get stageRole(): StageRole {
-    return this.roster.getMember(this.id)?.stageRole ?? "speaker";
+    return this.roster.ownMember?.stageRole ?? "speaker";
   }
 
   /** Whether the roster lacks members because their frames were late. */
   get hasHeldMembers(): boolean {
-    return this.#held.hasLateMember;
+    return this.#held.hasLateMember || this.roster.isOwnHeld;
   }
 
   isAttached(connection: Connection | undefined): boolean {
@@ -401,8 +401,10 @@ export class Membership {
     const removedHandles = new Set(removals.map(({ handle }) => handle));
     const isInRoster = ({ id }: IdentifiedMember) => id === this.id || this.roster.keepsMember(id, removedHandles);
     const selected = this.#held.selectMembers(members, { confirmations, ages }, isInRoster, dates, now);
+    if (showsOwnMembership({ confirmations }, dates, now)) this.roster.releaseOwnMember();
+    else if (!this.hasHadSnapshot) this.roster.isOwnHeld = true;
     if (
-      this.#held.size > 0 &&
+      (this.#held.size > 0 || this.roster.isOwnHeld) &&
       now - dates.writtenAt > maxFrameAge &&
       dates.writtenAt >= this.#confirmationRequestedAt
     ) {

@@ -74,6 +74,8 @@ export class Roster {
   readonly changedRights: MembershipId[] = [];
   /** The latest removals on the home server, oldest first, each with its proof or 0. */
   readonly #departedIds = new Map<MembershipId, bigint>();
+  /** Hides the own membership, which the ring needs at once, while only late frames have listed it (P3). */
+  isOwnHeld = false;
 
   constructor(
     private readonly ownId: MembershipId,
@@ -105,7 +107,23 @@ export class Roster {
   }
 
   getMember(id: MembershipId): Member | undefined {
-    return this.#recordsById.get(id)?.member;
+    return this.#isHidden(id) ? undefined : this.#recordsById.get(id)?.member;
+  }
+
+  /** The own entry, even while it is held. */
+  get ownMember(): Member | undefined {
+    return this.#recordsById.get(this.ownId)?.member;
+  }
+
+  #isHidden(id: MembershipId): boolean {
+    return this.isOwnHeld && id === this.ownId;
+  }
+
+  /** Ends `isOwnHeld`. */
+  releaseOwnMember(): void {
+    const member = this.isOwnHeld && this.ownMember;
+    this.isOwnHeld = false;
+    if (member) this.#changes.push({ kind: "added", member });
   }
 
   /** Returns whether `id` is in the roster, and stays there after the removal of `removedHandles`. */
@@ -115,7 +133,7 @@ export class Roster {
   }
 
   listRecords(): RosterRecord[] {
-    return [...this.#recordsById.values()];
+    return [...this.#recordsById.values()].filter(({ member }) => !this.#isHidden(member.id));
   }
 
   listUnverifiedRecords(): RosterRecord[] {
@@ -148,7 +166,7 @@ export class Roster {
     const member = createMember(id, listed, record?.member.isRejected);
     if (!record) {
       this.#recordsById.set(id, (record = { member, handle }));
-      this.#changes.push({ kind: "added", member });
+      if (!this.#isHidden(id)) this.#changes.push({ kind: "added", member });
       // The member is no longer reported as departed. A snapshot can omit one only because the server has not yet
       // restored its join from a mirror.
       this.#departedIds.delete(id);
@@ -201,7 +219,7 @@ export class Roster {
   #updateMember(record: RosterRecord, member: Member): void {
     if (record.member.maySend !== member.maySend) this.changedRights.push(member.id);
     record.member = member;
-    this.#changes.push({ kind: "updated", member });
+    if (!this.#isHidden(member.id)) this.#changes.push({ kind: "updated", member });
   }
 
   #removeRecord(record: RosterRecord, reason: LeaveReason, departureProof = 0n): void {

@@ -66,3 +66,4 @@
 - [A timeout in the token function ended TypeScript's retried requests](token-timeout-ends-retried-requests.md)
 - [A summary's snapshot reported a former speaker as departed](summary-snapshot-reports-a-departure.md)
 - [A whole snapshot reported an expired member as departed](snapshot-reports-an-expired-member-as-departed.md)
+- [A joiner listed its own expired membership](late-snapshot-lists-the-own-membership.md)

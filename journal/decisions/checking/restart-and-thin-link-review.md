@@ -28,7 +28,7 @@ No test of these changes became less strict. The test of LiveKit's devices now r
 ## Leads
 
 - Both checkers judge a device's roster only after 10 s on one connection, so they miss a silent member in a crash loop.
-- In the outage, three joiners listed their own memberships 13 to 16 s after those had expired. The likely cause is a late first snapshot, since the SDK holds every member of it except its own. That rule is older than these changes.
+- In the outage, three joiners listed their own memberships 13 to 16 s after those had expired. The likely cause is a late first snapshot, since the SDK holds every member of it except its own. That rule is older than these changes, and [is fixed](../../bugs/sdks/late-snapshot-lists-the-own-membership.md).
 - In the restart at 2 packets a second, both builds expired one device 7 s after a keep-alive that it sent during the storm. It may have vanished before that arrived. That was not traced.
 - The one bad restart at 1.5 did not repeat in six other runs. The budget's larger overshoot may matter only when CPU time is short too.
 - An interim generation's early switch does not wait for its repetition, as a pending one's does.

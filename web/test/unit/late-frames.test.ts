@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { second } from "../../src/clock.js";
-import { joinCall } from "../support/scripted-server.js";
+import { Client } from "../../src/client.js";
+import { createSocketClass, joinCall, options, VirtualClock } from "../support/scripted-server.js";
 import { waitUntil } from "../support/wait.js";
 
 const createMember = (handle: number) => ({
@@ -101,3 +102,34 @@ test("a second stall in a row adds no member that has left", async (context) => 
   await waitUntil("a roster change", 5_000, () => userIds.length > 0);
   assert.deepEqual(userIds, ["@peer3:b"]);
 });
+
+for (const hasEnded of [true, false]) {
+  test(`a late first snapshot lists the own membership only if it lasts (hasEnded=${hasEnded})`, async (context) => {
+    const [clock, { sockets, WebSocket }] = [new VirtualClock(), createSocketClass()];
+    const call = new Client({ ...options, clock, WebSocket }).startJoin("!room:a");
+    context.after(() => call.close());
+    const kinds: string[] = [];
+    call.on("roster", (changes) => kinds.push(...changes.map(({ kind }) => kind)));
+    const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
+    const { requestId, publicKey } = await socket.open();
+    const stamp = { notBeforeUs: BigInt(clock.now) };
+    await clock.advance(6.2 * second);
+    const members = [{ handle: 1, userId: options.userId, deviceId: options.deviceId, publicKey }];
+    socket.deliverFrame({
+      stamp,
+      messages: [
+        { body: { case: "snapshot", value: { members } } },
+        { body: { case: "reply", value: { requestId, result: { case: "receipt", value: {} } } } },
+      ],
+    });
+    if (hasEnded) {
+      socket.deliverFrame({ stamp, messages: [{ body: { case: "membershipEnded", value: { publicKey } } }] });
+      await waitUntil("the end of the call", 5_000, () => call.getState().phase === "ended");
+    } else {
+      socket.deliverFrame(createConfirmation(clock.now));
+      await call.waitJoined();
+      assert.equal(call.getRoster().length, 1);
+    }
+    assert.deepEqual(kinds, hasEnded ? [] : ["added"]);
+  });
+}
