@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -138,4 +139,36 @@ func TestStreamThatAwaitsTheAdoptionListsEveryMemberOfAPeer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// P8: the peer's renewals arrive, but cover a room only after its adoption.
+func TestStreamThatBeginsDuringAPeersAdoptionListsItsMembers(t *testing.T) {
+	simulateNodesWith(t, Options{AdoptionDelay: 6 * time.Second}, func(f *nodeFixture) {
+		f.createRoom()
+		f.joinNode(1, "local")
+		f.join(serverB, "remote")
+		time.Sleep(limits.GracePeriod) // A leader defers no room during that.
+		f.nodes[0].CutPower()
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		readers.Go(func() { _, _ = f.devices[1].Update(f.Context(), true, []byte{1}) }) // It has the first room adopted, so the renewals resume.
+		for range 32 {
+			time.Sleep(250 * time.Millisecond)
+			readers.Go(func() {
+				ctx, cancel := context.WithTimeout(f.Context(), limits.ConvergenceTimeout)
+				defer cancel()
+				stream, err := f.newOperatorClient(serverB).WatchRosters(ctx, &pb.WatchRostersRequest{RoomIds: []string{f.roomID}})
+				if err != nil {
+					f.Error(err)
+					return
+				}
+				defer stream.Close()
+				if !stream.Receive() {
+					f.Error(stream.Err())
+				} else if first := stream.Msg(); len(first.Changes) != 2 || len(first.AbsentMembers) > 0 {
+					f.Errorf("the first response has %d members and %d absent ones, expected 2 and 0", len(first.Changes), len(first.AbsentMembers))
+				}
+			})
+		}
+	})
 }

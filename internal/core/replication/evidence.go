@@ -67,3 +67,12 @@ func (o *Origin) GetEvidenceTime(now clock.Time, acceptsCutOff bool) clock.Time 
 	}
 	return o.Entries.GetCoveredAt()
 }
+
+// maxAdoptionGap is the time from a leader's last renewal until its successor has renewed every shared room.
+const maxAdoptionGap = limits.MaxHandoverAge + roomsync.MaxOutageWait
+
+// AwaitsAdoption reports whether evidenceAt is from an earlier run of p, and the present one still has time to replace it. Its
+// renewals cover a room only after it has adopted that room.
+func (p *Peer) AwaitsAdoption(evidenceAt, now clock.Time) bool {
+	return evidenceAt < p.runChangedAt && now.Sub(evidenceAt) < maxAdoptionGap
+}

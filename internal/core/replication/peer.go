@@ -30,6 +30,8 @@ type Peer struct {
 	incarnation, renewedIncarnation event.Incarnation
 	logIndex                        uint64
 	ledger                          roster.Ledger
+	// runChangedAt is zero, or when a renewal last replaced incarnation.
+	runChangedAt clock.Time
 	// detachedAt is when an outage detached all of origins. It is zero once a renewal has applied to them.
 	detachedAt clock.Time
 	// heardAt is when a renewal last advanced ConfirmedAt. That has happened at least every outageThreshold since heardSince.

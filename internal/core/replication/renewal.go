@@ -150,6 +150,9 @@ func (m *Machine) HandleRenewal(p *Peer, renewal *pb.Renewal, kind RenewalKind, 
 	if count := len(renewal.UnreachableOrigins); count > limits.MaxServerCount {
 		return fmt.Errorf("renewal: %d unreachable origins, limit is %d", count, limits.MaxServerCount)
 	}
+	if p.incarnation != (event.Incarnation{}) && p.incarnation != event.Incarnation(renewal.Incarnation) {
+		p.runChangedAt = m.now
+	}
 	p.incarnation, p.isOverloaded = event.Incarnation(renewal.Incarnation), renewal.IsOverloaded
 	if kind == FullRenewal {
 		p.renewedIncarnation, p.logIndex = p.incarnation, renewal.LogIndex

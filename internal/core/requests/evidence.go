@@ -44,9 +44,10 @@ func getEvidenceTime(o *replication.Origin, startedAt, now clock.Time) clock.Tim
 	return o.GetEvidenceTime(now, now.Sub(startedAt) >= cutOffWait)
 }
 
-// awaitsRenewal is rooms.AwaitsRenewal for a read that began at startedAt. A series of stalls prolongs that, but not this.
-func awaitsRenewal(r *rooms.Room, evidenceAt, startedAt, now clock.Time) bool {
-	return rooms.AwaitsRenewal(r, evidenceAt) && now.Sub(startedAt) < limits.ConvergenceTimeout
+// awaitsRenewal reports whether a read that began at startedAt waits for evidence that a failover of either server has delayed. A
+// series of stalls does not prolong that.
+func awaitsRenewal(r *rooms.Room, o *replication.Origin, evidenceAt, startedAt, now clock.Time) bool {
+	return (rooms.AwaitsRenewal(r, evidenceAt) || o.Peer.AwaitsAdoption(evidenceAt, now)) && now.Sub(startedAt) < limits.ConvergenceTimeout
 }
 
 // waitForEvidence returns after evidencePollInterval, unless ctx ends or the core stops first.

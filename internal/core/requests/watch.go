@@ -139,20 +139,25 @@ type firstResponse struct {
 }
 
 // startWatch fills first and adds w, and returns once that is durable. It waits for recent evidence of every origin: up to cutOffWait,
-// and after a failover while awaitsRenewal holds (P8).
+// and after a failover of either server while awaitsRenewal holds (P8).
 func (w *watcher) startWatch(ctx context.Context, s *Service, first *firstResponse, startedAt clock.Time) error {
 	for {
 		err := s.host.RunWithRosters(ctx, w.roomIDs, func() {
 			now := s.rooms.Now
 			first.inheritedEvidenceAt = now
 			for _, r := range rooms.ListSelected(w.roomIDs, s.rooms.Loaded) {
-				_, evidenceAt := findOldestEvidence(r, startedAt, now)
-				isInherited := awaitsRenewal(r, evidenceAt, startedAt, now)
-				if isOutdated(evidenceAt, now) && (isInherited || now.Sub(startedAt) < cutOffWait) {
-					return
-				}
-				if isInherited {
-					first.inheritedEvidenceAt = min(first.inheritedEvidenceAt, evidenceAt)
+				for _, o := range r.Origins {
+					if o.Entries.CountShown() == 0 {
+						continue
+					}
+					evidenceAt := getEvidenceTime(o, startedAt, now)
+					isAwaited := awaitsRenewal(r, o, evidenceAt, startedAt, now)
+					if isOutdated(evidenceAt, now) && (isAwaited || now.Sub(startedAt) < cutOffWait) {
+						return
+					}
+					if isAwaited {
+						first.inheritedEvidenceAt = min(first.inheritedEvidenceAt, evidenceAt)
+					}
 				}
 			}
 			for _, r := range rooms.ListSelected(w.roomIDs, s.rooms.Loaded) {

@@ -65,3 +65,4 @@
 - [A stream that began after a failover had the live members of connected servers as absent](stream-after-a-failover-lacks-members.md)
 - [A failover disconnected a device that had moved](failover-disconnects-a-moved-device.md)
 - [A wiped node drew a new ID whenever its leader was briefly silent](joining-node-redraws-its-id.md)
+- [A stream that began during a peer's adoption had that peer's live members as absent](stream-during-a-peers-adoption.md)

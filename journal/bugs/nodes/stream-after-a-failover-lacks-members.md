@@ -19,4 +19,4 @@ If such a date becomes outdated during the commit of the first response, the str
 **Real processes.** Both builds were patched to delay the background adoption by 4.2 s, and three leaders were killed 15 s apart. One run each, with 14,000 devices in 3,500 rooms of two servers, had 10,117 of these violations before the fix,
 and no violation after it. With 2,800 devices in 700 rooms of five servers, neither build had one.
 
-**Not covered.** A stream that begins during the adoption of a *peer*, on a server without a recent failover, still waits only 2 s. That case was not tried.
+**Not covered.** A stream that begins during the adoption of a *peer*, on a server without a recent failover, was [fixed later](stream-during-a-peers-adoption.md).
