@@ -109,7 +109,11 @@ func (r *edgeBatchRun) runStep(t *edgeTask) {
 		r.inputIndex, t.inputCount = r.inputIndex+1, t.inputCount+1
 		e, startedAt := l.engine, l.engine.loop.Now
 		l.handleInput(input, r.convertTime(clock.Time(input.WrittenAtUs)), part)
-		if request := input.GetRequest(); request.GetUpdate() != nil || request.GetJoin() != nil && !request.GetJoin().IsResume {
+		switch request := input.GetRequest(); {
+		case request.GetJoin().GetIsResume():
+			e.executeEffects()
+			e.resumeCost.addSample(e.options.Clock.Now().Sub(startedAt))
+		case request.GetUpdate() != nil || request.GetJoin() != nil:
 			e.executeEffects()
 			e.peerPriority.chargeRequest(startedAt, e.options.Clock, e.options.Mirror.IsBehind())
 		}

@@ -150,6 +150,7 @@ func (e *Engine) sendEdgeBatches(batches []call.EdgeBatch) {
 	var senders sync.WaitGroup
 	for _, taken := range batches {
 		link := e.edges[taken.Edge]
+		taken.Batch.ResumeWindowSize = e.resumeCost.computeWindowSize(len(e.edges))
 		send := func() { link.send(taken.Batch) }
 		if taken.Batch.IsComplete || len(taken.Batch.Rooms)+len(taken.Batch.Leases.GetLeases()) >= minParallelUpdateCount {
 			e.loop.Pipeline.AddEffect(func() { senders.Go(send) })

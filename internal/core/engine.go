@@ -148,6 +148,7 @@ type Engine struct {
 	edges        map[*call.Edge]*EdgeLink
 	peerPriority peerPriority
 	batchLimit   batchLimit
+	resumeCost   resumeCost
 	expiredRows  expiredRows
 	requestHooks requests.Hooks
 	accounts     *account.Table

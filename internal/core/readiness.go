@@ -108,6 +108,7 @@ func (e *Engine) advanceRecovery() {
 		isAwaiting := e.isAwaitingPeer()
 		if e.recovery.CheckCatchUp(e.loop.Now, isAwaiting) {
 			e.rooms.MarkAllDirty()
+			e.options.Logger.Info("the catch-up has ended", e.options.Metrics.describeLaneDurations())
 			if isAwaiting {
 				e.options.Logger.Info("the catch-up has timed out", "awaited_rooms_by_peer", countAwaitedRooms(e))
 			}

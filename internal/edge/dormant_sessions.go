@@ -133,6 +133,6 @@ func (s *session) sendKeepAlive(writtenAt clock.Time) {
 		defer link.mutex.Unlock()
 		link.addNamedKeepAlive(&s.outbox.id, writtenAt)
 	} else if link := s.ensureLink(); link != nil {
-		link.sendKeepAlive(s.number, writtenAt)
+		link.sendKeepAlive(s.number, s.findJoiningID(), writtenAt)
 	}
 }

@@ -93,14 +93,14 @@ func (l *Link) addInput(input *pb.SessionInput) {
 	l.startSender()
 }
 
-func (l *Link) sendKeepAlive(session uint64, writtenAt clock.Time) {
+// sendKeepAlive also names joiningID, unless it is nil. P6: the core does not know the membership of a Join that waits, here or in a batch.
+func (l *Link) sendKeepAlive(session uint64, joiningID *event.MembershipID, writtenAt clock.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	batch := l.ensureBatch()
 	batch.KeepAliveSessions, batch.KeepAliveTimesUs = append(batch.KeepAliveSessions, session), append(batch.KeepAliveTimesUs, int64(writtenAt))
-	// P6: the core does not know the membership of a Join that waits here.
-	if backlog := l.queue.bySession[session]; backlog != nil && backlog.membershipID != nil {
-		l.addNamedKeepAlive(backlog.membershipID, writtenAt)
+	if joiningID != nil {
+		l.addNamedKeepAlive(joiningID, writtenAt)
 	}
 	l.startTimer()
 }
@@ -190,6 +190,9 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 	if e.link.Load() != l {
 		return
 	}
+	if batch.IsComplete {
+		defer e.logFirstBatch(batch, convertTime(clock.Time(batch.Leases.GetAsOfUs())), e.options.Clock.Now())
+	}
 	// Detach sessions before applying the roster changes, so that a device never sees its own removal. This order
 	// is safe, because a batch never attaches a session and then detaches it.
 	for _, output := range batch.Outputs {
@@ -199,6 +202,7 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 	}
 	if batch.DeviceCount > 0 {
 		e.options.Budget.SetDeviceCount(int(batch.DeviceCount), int(batch.AbsentCount))
+		l.setResumeWindowSize(int(batch.ResumeWindowSize))
 	}
 	l.dormant.observeBatch(batch)
 	e.applyLeases(batch.Leases, l.takeover.hasRecentLeases || !batch.HasDeferredRooms, convertTime)
@@ -232,6 +236,11 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 		renewed.applyProtocol(renewal, e.options.Clock.Now())
 		e.pushAwaitedConfirmations(renewed)
 	}
+}
+
+func (e *Edge) logFirstBatch(batch *pb.CoreBatch, finalizedAt, receivedAt clock.Time) {
+	e.options.Logger.Info("this node has the rosters", "rooms", len(batch.Rooms), "answers", len(batch.Outputs),
+		"transfer_duration", receivedAt.Sub(finalizedAt).Round(time.Millisecond), "apply_duration", e.options.Clock.Now().Sub(receivedAt).Round(time.Millisecond))
 }
 
 // removeRoom closes the connections that are still attached, so that their devices resume.

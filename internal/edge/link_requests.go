@@ -46,8 +46,9 @@ func (l *Link) sendRequest(device *pb.SessionOpen, input *pb.SessionInput, class
 	now := l.edge.options.Clock.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.window.hasCapacity() && l.queue.isEmpty() {
-		l.window.recordRequest(now)
+	// The queue has only requests for which the window has no capacity, and so none that this one would wrongly pass.
+	if l.window.hasCapacity(class) && l.queue.bySession[input.Session] == nil {
+		l.window.recordRequest(class, now)
 		l.addInput(input)
 		return
 	}
@@ -101,13 +102,26 @@ func (l *Link) AcknowledgeRequests(handledCount uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.window.acknowledgeRequests(handledCount, now)
+	l.fillWindow(now)
+}
+
+func (l *Link) setResumeWindowSize(size int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.window.resumeSize = size
+	l.fillWindow(l.edge.options.Clock.Now())
+}
+
+// fillWindow needs l.mutex.
+func (l *Link) fillWindow(now clock.Time) {
 	l.dequeued.Broadcast()
-	for l.window.hasCapacity() && !l.queue.isEmpty() {
-		input, needsClose := l.queue.takeRequest(now)
+	for next := l.queue.findNextBacklog(&l.window); next != nil; next = l.queue.findNextBacklog(&l.window) {
+		request, needsClose := l.queue.takeRequest(next, now)
+		input := request.input
 		if input.GetRequest().GetJoin().GetIsMove() && now.Sub(clock.Time(input.WrittenAtUs)) > maxMoveAge {
 			go l.refuseRequests([]waitingRequest{{input: input}}, func() error { return errLateMove })
 		} else {
-			l.window.recordRequest(now)
+			l.window.recordRequest(request.class, now)
 			l.addInput(input)
 		}
 		if needsClose {

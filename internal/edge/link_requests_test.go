@@ -425,3 +425,40 @@ func TestResumeOfAMovedDeviceIsNoMove(t *testing.T) {
 		}
 	})
 }
+
+// P5: a start's finalisations delay each acknowledgement, although a resume costs the core almost nothing.
+func TestCheapResumesPassACoreThatAcknowledgesLate(t *testing.T) {
+	const resumeWindowSize, resumeCount = 100, 250
+	runCall(t, 0, func(c *testCall) {
+		a, core := c.servers["a"], c.connectSlowCore(time.Hour, 0)
+		sendRequests := func(count int, class requestClass) {
+			for range count {
+				d := c.openDevice()
+				d.send(d.newRequest(uint32(class)+1, class))
+			}
+		}
+		expectCounts := func(expected [requestClassCount]int) {
+			c.Helper()
+			var counts [requestClassCount]int
+			for _, input := range core.listInputs() {
+				if request := input.GetRequest(); request != nil {
+					counts[request.RequestId-1]++
+				}
+			}
+			if counts != expected {
+				c.Fatalf("the core has %v requests by class, expected %v", counts, expected)
+			}
+		}
+		sendRequests(resumeCount, resumeClass)
+		sendRequests(1, expiredResumeClass)
+		sendRequests(1, newWorkClass)
+		sendRequests(2*MinWindowSize, leaveClass)
+		expectCounts([requestClassCount]int{resumeClass: MinWindowSize})
+		a.applyBatch(&pb.CoreBatch{DeviceCount: 1, ResumeWindowSize: resumeWindowSize})
+		expectCounts([requestClassCount]int{resumeClass: resumeWindowSize})
+		// The leaves get the slots that this frees, although more resumes than that are still in flight.
+		time.Sleep(2 * maxRoundTrip)
+		a.link.AcknowledgeRequests(MinWindowSize)
+		expectCounts([requestClassCount]int{leaveClass: MinWindowSize, resumeClass: resumeWindowSize})
+	})
+}

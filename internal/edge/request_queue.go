@@ -76,17 +76,22 @@ func (q *requestQueue) addRequest(added waitingRequest, replacesLower bool, now 
 	return backlog, refused
 }
 
-// takeRequest removes the next request of a queue that is not empty. needsClose is set if its session's Close must follow it.
-func (q *requestQueue) takeRequest(now clock.Time) (input *pb.SessionInput, needsClose bool) {
-	class := leaveClass
-	for q.byClass[class].Len() == 0 {
-		class++
+// findNextBacklog returns the oldest backlog of the highest class whose first request window admits, or nil.
+func (q *requestQueue) findNextBacklog(window *requestWindow) *sessionBacklog {
+	for class := range requestClassCount {
+		if oldest := q.getOldestBacklog(class); oldest != nil && window.hasCapacity(oldest.requests[0].class) {
+			return oldest
+		}
 	}
-	backlog := q.getOldestBacklog(class)
-	input, backlog.requests = backlog.requests[0].input, backlog.requests[1:]
+	return nil
+}
+
+// takeRequest removes the first request of backlog. needsClose is set if its session's Close must follow it.
+func (q *requestQueue) takeRequest(backlog *sessionBacklog, now clock.Time) (request waitingRequest, needsClose bool) {
+	request, backlog.requests = backlog.requests[0], backlog.requests[1:]
 	q.unlinkBacklog(backlog) // Its next request waits for the other sessions.
 	q.updateBacklog(backlog, now)
-	return input, backlog.isClosed && len(backlog.requests) == 0
+	return request, backlog.isClosed && len(backlog.requests) == 0
 }
 
 // closeSession drops all but the session's leaves and resumes, and reports whether its Close must wait for those. A resume still confirms

@@ -24,6 +24,8 @@ type requestWindow struct {
 	// isUnlimited is set for a core that acknowledges nothing.
 	isUnlimited bool
 	size        int
+	// resumeSize is the last CoreBatch.resume_window_size. extraCount is the requests in flight that only it has admitted.
+	resumeSize, extraCount int
 	// inFlight has the requests after the first handledCount, oldest first.
 	inFlight     []sentRequest
 	handledCount uint64
@@ -34,18 +36,34 @@ type sentRequest struct {
 	sentAt clock.Time
 	// inFlightCount includes this request.
 	inFlightCount int
+	isExtra       bool
 }
 
 func newRequestWindow(isUnlimited bool) requestWindow {
 	return requestWindow{isUnlimited: isUnlimited, size: MinWindowSize, minLatency: maxRoundTrip}
 }
 
-func (w *requestWindow) hasCapacity() bool { return len(w.inFlight) < w.size }
-
-func (w *requestWindow) recordRequest(now clock.Time) {
-	if !w.isUnlimited {
-		w.inFlight = append(w.inFlight, sentRequest{now, len(w.inFlight) + 1})
+// hasCapacity gives resumes the larger of the two sizes, since a latency can have other causes than the requests. They take no slot from a leave.
+func (w *requestWindow) hasCapacity(class requestClass) bool {
+	switch class {
+	case leaveClass:
+		return len(w.inFlight)-w.extraCount < w.size
+	case resumeClass:
+		return len(w.inFlight) < max(w.size, w.resumeSize)
+	default:
+		return len(w.inFlight) < w.size
 	}
+}
+
+func (w *requestWindow) recordRequest(class requestClass, now clock.Time) {
+	if w.isUnlimited {
+		return
+	}
+	isExtra := class == resumeClass && len(w.inFlight) >= w.size
+	if isExtra {
+		w.extraCount++
+	}
+	w.inFlight = append(w.inFlight, sentRequest{now, len(w.inFlight) + 1, isExtra})
 }
 
 // acknowledgeRequests takes the number of requests that the core has handled since the link began.
@@ -55,6 +73,11 @@ func (w *requestWindow) acknowledgeRequests(handledCount uint64, now clock.Time)
 	}
 	count := min(handledCount-w.handledCount, uint64(len(w.inFlight)))
 	last := w.inFlight[count-1]
+	for _, handled := range w.inFlight[:count] {
+		if handled.isExtra {
+			w.extraCount--
+		}
+	}
 	w.inFlight, w.handledCount = w.inFlight[count:], w.handledCount+count
 	// The core has handled last.inFlightCount requests within latency.
 	latency := max(now.Sub(last.sentAt), time.Microsecond)

@@ -91,9 +91,21 @@ func (s *session) ensureLink() *Link {
 		link.sendResume(s.number, s.device, s.createResume(), s.joinedAt, s.keepAliveAt)
 	} else if s.hasTransferableJoin() {
 		s.sendRequest(link, s.join, s.joinedAt)
-		link.sendKeepAlive(s.number, s.keepAliveAt)
+		link.sendKeepAlive(s.number, s.findJoiningID(), s.keepAliveAt)
 	}
 	return link
+}
+
+// findJoiningID returns the membership of the Join that the core has yet to answer, or nil. The caller must hold s.mutex.
+func (s *session) findJoiningID() *event.MembershipID {
+	if s.isJoining {
+		if id, isValid := computeJoinID(s.device, s.join.GetJoin()); isValid {
+			return &id
+		}
+	} else if s.isReattaching && s.outbox != nil {
+		return &s.outbox.id
+	}
+	return nil
 }
 
 // hasTransferableJoin reports whether the last Join is passed to the next leader if this one is lost, instead of

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// bitset is a growing set of membership indexes or server numbers.
+// bitset is a growing set of membership indexes.
 type bitset []uint64
 
 func (b bitset) contains(index int) bool {
@@ -24,15 +24,6 @@ func (b bitset) remove(index int) {
 	if index/64 < len(b) {
 		b[index/64] &^= 1 << (index % 64)
 	}
-}
-
-func (b bitset) intersects(other bitset) bool {
-	for index := range min(len(b), len(other)) {
-		if b[index]&other[index] != 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // all yields the indexes in order. The caller may remove the index that it was given.

@@ -89,8 +89,6 @@ type serverTimeline struct {
 	restores []restore
 	// isServingFrom has the times at which its roster stream opened (true) or broke (false).
 	isServingFrom map[time.Duration]bool
-	// connectedPeers and settledPeers index its paths. settledPeers ignores the waits for mirrors.
-	connectedPeers, settledPeers peerIndex
 }
 
 type pathTimeline struct {
@@ -150,7 +148,6 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 		builder.addEpoch(interval{start, boundaries[i+1]}, newTopology(options, start))
 	}
 	builder.addRestores()
-	timeline.indexPeers()
 	return timeline, nil
 }
 

@@ -2,10 +2,7 @@
 
 package simulation
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
 // A change of the generator can make these seeds pass. Replace such a seed by another one that fails in the same way.
 
@@ -20,8 +17,4 @@ func TestSlowEventLoopKeepsUpWithItsPeers(t *testing.T) {
 
 func TestJoinsInTheLeastWindowsCompleteInTime(t *testing.T) {
 	simulateSlowSeed(t, 4000, BeyondCapacity)
-}
-
-func TestResumesThatWaitForALeaseBehindOpensKeepTheirMemberships(t *testing.T) {
-	simulateSlowStart(t, 25*time.Millisecond)
 }

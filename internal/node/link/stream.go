@@ -81,8 +81,11 @@ type Writer struct {
 	abort func()
 
 	mutex sync.Mutex // guards the fields below
-	queue []byte
-	err   error
+	// sealed has the large buffers that precede queue, so that no later message copies them. sealedSize is their sum.
+	sealed     [][]byte
+	sealedSize int
+	queue      []byte
+	err        error
 }
 
 // NewWriter returns a Writer that calls abort, which must close the connection, when its queue overflows.
@@ -92,7 +95,7 @@ func NewWriter(abort func()) *Writer { return &Writer{wakeup: make(chan struct{}
 func (w *Writer) Send(message proto.Message) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.err == nil && len(w.queue) > maxQueueSize {
+	if w.err == nil && w.sealedSize+len(w.queue) > maxQueueSize {
 		w.err = errQueueFull
 	}
 	if w.err == nil {
@@ -100,8 +103,10 @@ func (w *Writer) Send(message proto.Message) {
 		w.queue, w.err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(w.queue, message)
 	}
 	if w.err != nil {
-		w.queue = nil
+		w.sealed, w.queue = nil, nil
 		w.abort()
+	} else if len(w.queue) > maxIdleBufferSize {
+		w.sealed, w.sealedSize, w.queue = append(w.sealed, w.queue), w.sealedSize+len(w.queue), nil
 	}
 	select {
 	case w.wakeup <- struct{}{}:
@@ -116,8 +121,12 @@ func (w *Writer) Run(ctx context.Context, output io.Writer) (err error) {
 		select {
 		case <-w.wakeup:
 			w.mutex.Lock()
-			writing, w.queue, err = w.queue, writing[:0], w.err
+			sealed := w.sealed
+			writing, w.queue, w.sealed, w.sealedSize, err = w.queue, writing[:0], nil, 0, w.err
 			w.mutex.Unlock()
+			for index := 0; index < len(sealed) && err == nil; index++ {
+				_, err = output.Write(sealed[index])
+			}
 			if err == nil && len(writing) > 0 {
 				_, err = output.Write(writing)
 			}
@@ -130,6 +139,6 @@ func (w *Writer) Run(ctx context.Context, output io.Writer) (err error) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.queue, w.err = nil, err
+	w.sealed, w.queue, w.err = nil, nil, err
 	return err
 }

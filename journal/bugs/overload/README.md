@@ -38,3 +38,4 @@
 - [A server that was behind expired the live members of a connected peer early](late-renewals-expire-early.md)
 - [A slow start ended the memberships whose resumes waited behind Opens](resumes-behind-opens.md)
 - [A slow server looked cut off after it had replaced a link](replaced-link-looks-cut-off.md)
+- [After a restart, resumes waited at their edges, although they cost the event loop little](cheap-resumes-wait-at-their-edges.md)

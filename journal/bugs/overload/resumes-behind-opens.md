@@ -12,6 +12,8 @@ Their keep-alives passed the batch, but had no effect on an unresumed membership
 **Rejected.** A keep-alive with each resume in the window. It can arrive before its room is loaded, and four devices still lost their memberships.
 My first hold counted from the batch's creation. An edge's batch is old after each failover, so a series of those kept a silent device for 52 s (P2), which `TestFailoversContinueAGracePeriod` showed.
 
-**Cost.** On such a server a silent device's leave can come up to 20 s after the start or the last resume. Its entry expires as before. A batch that takes over 20 s [still ends four memberships](../../../test/known-issues/opens-outlast-a-lease).
+**Cost.** On such a server a silent device's leave can come up to 20 s after the start or the last resume. Its entry expires as before.
 
-**Test.** `TestResumesThatWaitBehindTheOpensOfASlowStartKeepTheirMemberships`.
+**A second case.** A batch that took over 20 s still ended the four memberships whose resumes were in it, because only the keep-alives of a `Join` that waited at the edge named their membership. Now those of every unanswered `Join` do.
+
+**Test.** `TestResumesThatWaitBehindTheOpensOfASlowStartKeepTheirMemberships`, and `TestResumesThatWaitForALeaseBehindOpensKeepTheirMemberships` for the second case.

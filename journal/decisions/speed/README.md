@@ -27,3 +27,4 @@
 | [runs-against-earlier-releases](runs-against-earlier-releases.md) | The storms, `one-server` and `late-media` beside earlier releases, and the join rate |
 | [large-server-recovery](large-server-recovery.md) | Where the time goes when a large server returns, on separate machines |
 | [replay](replay.md) | A replay without reads on the event loop |
+| [resume-window](resume-window.md) | The phases of a slow restart, and a window for resumes from their cost |

@@ -421,9 +421,11 @@ type CoreBatch struct {
 	// Applied first. Every lease is listed once, no later than with the first update of its room.
 	Leases *LeaseUpdate `protobuf:"bytes,7,opt,name=leases,proto3" json:"leases,omitempty"`
 	// The part of `device_count` that has yet to resume after a restart or a stall.
-	AbsentCount   uint32 `protobuf:"varint,8,opt,name=absent_count,json=absentCount,proto3" json:"absent_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AbsentCount uint32 `protobuf:"varint,8,opt,name=absent_count,json=absentCount,proto3" json:"absent_count,omitempty"`
+	// The resumes that the event loop handles in at most 200 ms of its own time, or zero. It is valid with `device_count`.
+	ResumeWindowSize uint32 `protobuf:"varint,380,opt,name=resume_window_size,json=resumeWindowSize,proto3" json:"resume_window_size,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CoreBatch) Reset() {
@@ -529,6 +531,13 @@ func (x *CoreBatch) GetLeases() *LeaseUpdate {
 func (x *CoreBatch) GetAbsentCount() uint32 {
 	if x != nil {
 		return x.AbsentCount
+	}
+	return 0
+}
+
+func (x *CoreBatch) GetResumeWindowSize() uint32 {
+	if x != nil {
+		return x.ResumeWindowSize
 	}
 	return 0
 }
@@ -1878,7 +1887,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12+\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\x12%\n" +
 	"\x0eenforces_stage\x18- \x01(\bR\renforcesStage\"\x0e\n" +
-	"\fSessionClose\"\x91\x04\n" +
+	"\fSessionClose\"\xc0\x04\n" +
 	"\tCoreBatch\x12-\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.RoomUpdateR\x05rooms\x124\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1a.rollcall.v1.SessionOutputR\aoutputs\x126\n" +
@@ -1891,7 +1900,8 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x18accepts_dormant_sessions\x18\x17 \x01(\bR\x16acceptsDormantSessions\x12!\n" +
 	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\x120\n" +
 	"\x06leases\x18\a \x01(\v2\x18.rollcall.v1.LeaseUpdateR\x06leases\x12!\n" +
-	"\fabsent_count\x18\b \x01(\rR\vabsentCount\">\n" +
+	"\fabsent_count\x18\b \x01(\rR\vabsentCount\x12-\n" +
+	"\x12resume_window_size\x18\xfc\x02 \x01(\rR\x10resumeWindowSize\">\n" +
 	"\rBatchPosition\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\xaf\x02\n" +
