@@ -240,6 +240,11 @@ test("a listener with a downlink of 24 kbit/s gets a roster of 40 KB, and then s
   }
   const messages = [{ body: { case: "snapshot" as const, value: { members: [member] } } }];
   socket?.deliverFrame({ stamp: createStamp(), messages, keys });
+  // The late snapshot lists nobody until the answer to a keep-alive has followed it.
+  socket?.deliverFrame({
+    stamp: { notBeforeUs: BigInt(clock.now) },
+    messages: [{ body: { case: "delta", value: {} } }],
+  });
   await waitUntil("the roster", 5_000, () => call.getRoster().length);
   for (let round = 0; round < 3; round++) {
     await clock.advance(transferTime);
