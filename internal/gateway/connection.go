@@ -137,7 +137,7 @@ func (r progressReader) Read(chunk []byte) (int, error) {
 
 // run starts the reader.
 func (c *connection) run(ctx context.Context) {
-	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(progressReader{c}, readBufferSize), tls: newTLSInput(c.socket)}}
+	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(progressReader{c}, readBufferSize)}}
 	r.registration = c.gateway.poller.Register(c.raw, func() { r.serve(ctx) })
 	_ = c.socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails on a closed socket, as the next read does.
 	r.serve(ctx)

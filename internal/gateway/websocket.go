@@ -32,7 +32,6 @@ const readBufferSize = 128
 // frame, so a WebSocket frame is a fragment here.
 type webSocketReader struct {
 	input        *bufio.Reader
-	tls          tlsInput
 	headerBuffer [ws.MaxHeaderSize]byte
 	// payload is a field so that reading through it allocates nothing.
 	payload io.LimitedReader
@@ -40,11 +39,7 @@ type webSocketReader struct {
 
 // peekInput returns nil once readHeader has something to read.
 func (r *webSocketReader) peekInput() error {
-	r.tls.lendBuffer()
 	_, err := r.input.Peek(1)
-	if err != nil {
-		r.tls.releaseBuffer()
-	}
 	return err
 }
 

@@ -1,4 +1,4 @@
-// Package layout checks the size of the product's types.
+// Package layout checks the size of the product's types, and its use of package unsafe.
 package layout
 
 import (

@@ -33,6 +33,17 @@ The effect on a hall's p99 and on a restart was not measured.
 
 A record layer of our own would save about 3 KB more of it, which is 4 KB resident, and so reach the target. It would be our own TLS code on every byte from a device, and its prototype cost 7 to 34% more CPU time. Not built.
 
+## The TLS buffers are no longer lent
+
+The lending was [deleted](../../bugs/tests/unsafe-writes-into-tls.md). One server, both variants side by side, two runs each:
+
+| Workload | Greatest resident MiB with lending | Without | Cost for each device |
+| --- | --- | --- | --- |
+| 16,100 devices in meetings, joining within 35 s | 334, 333 | 396, 400 | 4.2 KB: from 21.7 to 25.9 |
+| One call of 800 senders | 167, 166 | 180, 176 | 15 KB |
+
+CPU time was equal within 1%. The sizing guide's figure for a restart adds twice the first cost, for the garbage allowance, and was not measured again.
+
 ## Keep-alives
 
 16,100 idle devices and 8 threads, three alternating runs of 8 s. The figure is the process's whole CPU time divided by its keep-alives.
