@@ -96,6 +96,12 @@ func (n *testNode) takeMessages() (messages []*pb.KeyRouteMessage) {
 	return messages
 }
 
+func (n *testNode) getLossCount() int {
+	n.inboxMutex.Lock()
+	defer n.inboxMutex.Unlock()
+	return n.lossCount
+}
+
 func (n *testNode) claimMember(number uint64, state pb.ClaimState) {
 	n.SetClaim(routedRoomID, number, state, n.options.Clock.Now())
 	time.Sleep(2 * wireDelay)
@@ -417,8 +423,8 @@ func TestEdgeLearnsOnlyOfPayloadsThatWereGivenUp(t *testing.T) {
 			f.sendBundle(1)
 			time.Sleep(outage)
 			f.connectServers(f.peer, DialedLink, f.nodes[0], AcceptedLink)
-			if deliveredCount := len(f.nodes[1].takeMessages()); f.peer.lossCount != expectedCount || deliveredCount != 1-expectedCount {
-				f.Errorf("after %v there are %d losses and %d deliveries, expected %d and %d", outage, f.peer.lossCount, deliveredCount, expectedCount, 1-expectedCount)
+			if deliveredCount := len(f.nodes[1].takeMessages()); f.peer.getLossCount() != expectedCount || deliveredCount != 1-expectedCount {
+				f.Errorf("after %v there are %d losses and %d deliveries, expected %d and %d", outage, f.peer.getLossCount(), deliveredCount, expectedCount, 1-expectedCount)
 			}
 		})
 	}
@@ -434,8 +440,8 @@ func TestEdgeLearnsOfALossOnAnOpenRouteOnceItsBacklogHasEnded(t *testing.T) {
 		}
 		for expectedCount := range 2 {
 			time.Sleep(time.Second)
-			if f.peer.takeMessages(); f.peer.lossCount != expectedCount {
-				f.Errorf("there are %d losses after %d of 2 payloads were given up, expected %d", f.peer.lossCount, expectedCount+1, expectedCount)
+			if f.peer.takeMessages(); f.peer.getLossCount() != expectedCount {
+				f.Errorf("there are %d losses after %d of 2 payloads were given up, expected %d", f.peer.getLossCount(), expectedCount+1, expectedCount)
 			}
 			time.Sleep(retentionTimeout / 2)
 		}

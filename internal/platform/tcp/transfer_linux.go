@@ -1,4 +1,4 @@
-//go:build !386 && !race
+//go:build !386
 
 package tcp
 
@@ -7,7 +7,6 @@ import (
 	"net"
 	"sync"
 	"syscall"
-	"unsafe"
 )
 
 type transfers struct {
@@ -43,7 +42,7 @@ func (t *transfer) callSystemOnce(descriptor uintptr) bool {
 // callSystem reports false if the socket is not ready.
 func (t *transfer) callSystem(descriptor uintptr) bool {
 	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
-		t.size, _, t.errno = syscall.RawSyscall6(t.systemCall, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)), syscall.MSG_NOSIGNAL, 0, 0)
+		t.size, t.errno = transferBytes(t.systemCall, descriptor, t.buffer)
 	}
 	return t.errno != syscall.EAGAIN
 }

@@ -1,10 +1,10 @@
-//go:build !linux || 386 || race
+//go:build !linux || 386
 
 package tcp
 
 import "net"
 
-// transfers leaves Read and Write to the standard library, whose annotations the race detector needs.
+// transfers leaves Read and Write to the standard library.
 type transfers struct{}
 
 func (transfers) initialize(*net.TCPConn) {}
