@@ -1,4 +1,4 @@
-// Command rollcall-bench runs a scenario on real server processes and checks every promise.
+// Command rollcall-bench runs a scenario on real server processes and checks the promises that it exercises.
 // It exits with 0 if it found no violation, 1 if it found any, and 2 if it could not run.
 package main
 
@@ -24,7 +24,7 @@ const (
 var errViolation = errors.New("a promise was violated")
 
 type commandLine struct {
-	Run    runCommand    `cmd:"" help:"Run a scenario, check every promise and print a summary."`
+	Run    runCommand    `cmd:"" help:"Run a scenario, check the promises that it exercises and print a summary."`
 	Report reportCommand `cmd:"" help:"Merge output directories into one report and a latency plot."`
 	Child  childCommand  `cmd:"" hidden:""`
 }

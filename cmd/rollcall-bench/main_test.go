@@ -133,6 +133,9 @@ func TestInterruptRemovesTemporaryFiles(t *testing.T) {
 	}
 }
 
+// nothingChecked ends the summary of a host that runs no checker.
+const nothingChecked = "NOT CHECKED: P1, P2, P3, P4, P5, P6, P7, P8, P9"
+
 func TestCallRunsOnSeveralHosts(t *testing.T) {
 	slow.SkipIfShort(t)
 	t.Parallel()
@@ -143,8 +146,9 @@ func TestCallRunsOnSeveralHosts(t *testing.T) {
 		hosts = append(hosts, startBench(t, directory, fmt.Sprintf("run scenario.json --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --call-parts 2 "+
 			"--secret s --start %d --base-port %d --host-index %d --output out%[3]d", start.Unix(), basePort, index)))
 	}
-	for _, host := range hosts {
-		host.assertExit(0, "PASS")
+	hosts[0].assertExit(0, "PASS")
+	for _, part := range hosts[1:] {
+		part.assertExit(0, nothingChecked)
 	}
 	merged, content := mergeReports(t, directory)
 	group := merged.Groups["meetings"]
@@ -185,9 +189,9 @@ func TestSeveralHostsSurviveTheLossOfAServerHost(t *testing.T) {
 	}
 	hosts[1].assertExit(exitFailure, "interrupt")
 	hosts[1] = startHost(1)
-	for _, host := range hosts {
-		host.assertExit(0, "PASS")
-	}
+	hosts[0].assertExit(0, "PASS")
+	hosts[1].assertExit(0, nothingChecked)
+	hosts[2].assertExit(0, "PASS")
 
 	merged, content := mergeReports(t, directory)
 	group := merged.Groups["meetings"]

@@ -38,6 +38,8 @@ type call struct {
 	devices map[int]*device
 	lobbies lobbyTable
 	guests  guestTable
+	// stage is nil unless the room has one.
+	stage *callStage
 	// lastSteps has, by user, the index of the last step that is no join. Only the script's goroutine uses it.
 	lastSteps map[int]int
 	// occupants holds, for each slot, the device that has a roster and has not departed.
@@ -58,7 +60,7 @@ type call struct {
 
 func newCall(d *Driver, planned *plan.Call) *call {
 	script := d.Plan.BuildScript(planned)
-	return &call{
+	c := &call{
 		Call:        planned,
 		driver:      d,
 		script:      script,
@@ -68,6 +70,8 @@ func newCall(d *Driver, planned *plan.Call) *call {
 		members:     make([]*device, 0, len(planned.Slots)),
 		bannedUsers: map[int]bool{},
 	}
+	c.stage = newCallStage(c)
+	return c
 }
 
 func (c *call) getDevice(stepIndex int) plan.Device {
@@ -75,6 +79,8 @@ func (c *call) getDevice(stepIndex int) plan.Device {
 }
 
 func (c *call) getSlot(stepIndex int) plan.Slot { return c.Slots[c.getDevice(stepIndex).Slot] }
+
+func (c *call) formatName() string { return fmt.Sprintf("%s call %d", c.Group.Name, c.Index) }
 
 func (c *call) formatLocalpart(user int) string { return fmt.Sprintf("call%d-user%d", c.Index, user) }
 
@@ -108,6 +114,9 @@ func (c *call) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if err := c.createRoom(ctx); err != nil {
+		return err
+	}
+	if err := c.prepareStage(ctx); err != nil {
 		return err
 	}
 	if err := c.prepareGuests(ctx); err != nil {

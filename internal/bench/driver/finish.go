@@ -104,6 +104,15 @@ func (c *call) finish(states map[int]check.FinalState) error {
 	}
 	report := c.checker.Finish(now, states)
 	d.updateResult(func(result *Result) { result.getGroup(c.Group.Name).Check.Merge(report) })
+	if c.stage != nil {
+		stageReport := c.stage.Finish()
+		for index := range stageReport.Examples {
+			stageReport.Examples[index].Call = c.formatName()
+		}
+		d.updateResult(func(result *Result) {
+			result.getGroup(c.Group.Name).merge(&GroupResult{Check: *stageReport, StageCheckCount: stageReport.Checks[check.P9]})
+		})
+	}
 	c.addUsage()
 	d.finishedCallCount.Add(1)
 	return nil

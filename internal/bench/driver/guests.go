@@ -36,10 +36,10 @@ type guestTable struct {
 	otherRoomID string
 }
 
-// isGuest spreads CallGroup.GuestFraction evenly over the users.
+// isGuest spreads CallGroup.GuestFraction evenly over the users. The senders on a stage need a power level, which a guest cannot have.
 func (c *call) isGuest(user int) bool {
 	_, position := math.Modf(float64(user) * math.Phi)
-	return position < c.Group.GuestFraction
+	return position < c.Group.GuestFraction && (c.stage == nil || !c.stage.hasLevel[user])
 }
 
 func (c *call) withToken(ctx context.Context, token string) context.Context {

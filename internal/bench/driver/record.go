@@ -117,7 +117,7 @@ type userState struct {
 
 func newCallChecker(c *call, timeline *check.Timeline) *callChecker {
 	options := check.CallOptions{
-		Name: fmt.Sprintf("%s call %d", c.Group.Name, c.Index), Timeline: timeline, CreatorServer: c.Servers[0], MeasureFrom: c.driver.measureFrom,
+		Name: c.formatName(), Timeline: timeline, CreatorServer: c.Servers[0], MeasureFrom: c.driver.measureFrom,
 		Servers: c.Servers, FramesEnd: c.driver.duration, HasMediaDelay: c.driver.Plan.Scenario.Network.MediaDelay > 0,
 		ListWindows: c.driver.Plan.Scenario.ListWindows, HasSummaries: c.Group.HasSummaryRoster,
 	}

@@ -34,6 +34,8 @@ type GroupResult struct {
 	// These are the parts of devices that are senders, or have asked to be.
 	SenderByteCount int64
 	SenderSeconds   float64
+	// StageCheckCount is the part of P9's checks that are a frame of a former speaker at one receiver.
+	StageCheckCount int64
 }
 
 // Merge adds other to r.
@@ -88,6 +90,7 @@ func (g *GroupResult) merge(other *GroupResult) {
 	g.DeviceSeconds += other.DeviceSeconds
 	g.SenderByteCount += other.SenderByteCount
 	g.SenderSeconds += other.SenderSeconds
+	g.StageCheckCount += other.StageCheckCount
 }
 
 // Progress is the state of a running Driver.

@@ -15,6 +15,8 @@ type speech struct {
 	// cancel and done belong to the latest step. Only the script's goroutine uses them.
 	cancel context.CancelFunc
 	done   chan struct{}
+	// hasFloor is used by the goroutines of the steps, which run one after another.
+	hasFloor bool
 	// isListedAsSender is used by the SDK's hooks.
 	isListedAsSender bool
 
@@ -45,7 +47,7 @@ func (d *device) playSpeechStep(step plan.Step) {
 		case plan.OperationSpeak:
 			err = d.startSpeech(ctx, step)
 		default:
-			d.stopSpeech()
+			d.stopSpeech(ctx)
 		}
 		// A device that is removed meanwhile has no entry to update.
 		if _, isRefusal := errors.AsType[*client.ServerError](err); isRefusal && ctx.Err() == nil && d.isMember() && !d.call.isBanned(d.User) {
@@ -55,6 +57,7 @@ func (d *device) playSpeechStep(step plan.Step) {
 }
 
 func (d *device) prepareSpeech(ctx context.Context) (err error) {
+	d.acquireFloor(ctx)
 	d.call.setRole(d, true)
 	if err = d.sdk.PrepareToSpeak(ctx); err == nil {
 		d.recordNow(record{kind: recordPrepared})
@@ -65,6 +68,7 @@ func (d *device) prepareSpeech(ctx context.Context) (err error) {
 // startSpeech sends the first frame at once, since that is the one which can overtake the key.
 func (d *device) startSpeech(ctx context.Context, step plan.Step) (err error) {
 	c := d.call
+	d.acquireFloor(ctx)
 	c.setRole(d, true)
 	d.recordNow(record{kind: recordSpeechRequest, delay: c.driver.Clock.GetElapsed() - step.At})
 	if err = d.sdk.StartSpeaking(ctx); err != nil {
@@ -80,12 +84,13 @@ func (d *device) startSpeech(ctx context.Context, step plan.Step) (err error) {
 	return nil
 }
 
-func (d *device) stopSpeech() {
+func (d *device) stopSpeech(ctx context.Context) {
 	d.speech.mutex.Lock()
-	defer d.speech.mutex.Unlock()
 	d.speech.isSpeaking = false
-	d.sdk.StopSpeaking()
 	d.recordNow(record{kind: recordSpeechEnd})
+	d.speech.mutex.Unlock()
+	d.revokeFloor(ctx)
+	d.sdk.StopSpeaking()
 }
 
 // sendSpeechFrame sends a frame if the device, which joined as a listener, is speaking.

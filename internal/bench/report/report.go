@@ -56,6 +56,7 @@ type Group struct {
 	UnplannedReconnections     map[string]int64  `json:"unplanned_reconnections,omitempty"`
 	ExcludedPairCount          int64             `json:"excluded_pair_count"`
 	UnfinishedSampleCount      int64             `json:"unfinished_sample_count"`
+	StageCheckCount            int64             `json:"stage_check_count"`
 	KeyDeliveryCount           int64             `json:"key_delivery_count"`
 	Frames                     check.FrameCounts `json:"frames"`
 	SettledFrames              check.FrameCounts `json:"settled_frames"`
@@ -201,6 +202,7 @@ func buildGroup(result *driver.GroupResult) Group {
 		UnplannedReconnections:     checked.UnplannedReconnections,
 		ExcludedPairCount:          checked.ExcludedPairCount,
 		UnfinishedSampleCount:      checked.UnfinishedSampleCount,
+		StageCheckCount:            result.StageCheckCount,
 		KeyDeliveryCount:           checked.KeyDeliveryCount,
 		Frames:                     checked.Frames,
 		SettledFrames:              checked.SettledFrames,

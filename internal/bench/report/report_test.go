@@ -82,6 +82,19 @@ func TestMergeWithoutALoadHostDoesNotPass(t *testing.T) {
 	}
 }
 
+func TestSummaryPassesOnlyThePromisesThatWereChecked(t *testing.T) {
+	for expected, checks := range map[string]map[check.Promise]int64{
+		"\nPASS: no violation of P1, P5\nNOT CHECKED: P2, P3, P4, P6, P7, P8, P9\n": {check.P1: 1, check.P5: 7, check.P9: 0},
+		"\nNOT CHECKED: P1, P2, P3, P4, P5, P6, P7, P8, P9\n":                       nil,
+	} {
+		var summary strings.Builder
+		err := (&Report{Checks: checks}).WriteSummary(&summary)
+		if err != nil || !strings.HasSuffix(summary.String(), expected) || strings.Contains(summary.String(), "PASS") != (checks != nil) {
+			t.Errorf("got the error %v, expected a summary that ends with %q:\n%s", err, expected, &summary)
+		}
+	}
+}
+
 func FuzzParseResult(f *testing.F) {
 	group := &driver.GroupResult{}
 	group.Check.JoinToDecrypt.Add(time.Second)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/rollcall/rollcall/internal/bench/check"
@@ -42,8 +43,14 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	r.writeCosts(table)
 
 	fmt.Fprintln(table, "\npromise\tchecks\tviolations")
+	var checked, unchecked []string
 	for _, promise := range check.Promises {
 		fmt.Fprintf(table, "%s\t%d\t%d\n", promise, r.Checks[promise], r.Violations[promise])
+		if r.Checks[promise]+r.Violations[promise] > 0 {
+			checked = append(checked, string(promise))
+		} else {
+			unchecked = append(unchecked, string(promise))
+		}
 	}
 	for _, rule := range slices.Sorted(maps.Keys(r.ViolationsByRule)) {
 		fmt.Fprintf(table, "\n%s: %d\n", rule, r.ViolationsByRule[rule])
@@ -62,8 +69,11 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		fmt.Fprintf(table, "\nFAIL: %d violations\n", violationCount)
 	} else if len(r.MissingLoadHosts) > 0 {
 		fmt.Fprintf(table, "\nINCOMPLETE: no violation, but load hosts %v are missing\n", r.MissingLoadHosts)
-	} else {
-		fmt.Fprintln(table, "\nPASS: no violation")
+	} else if len(checked) > 0 {
+		fmt.Fprintf(table, "\nPASS: no violation of %s\n", strings.Join(checked, ", "))
+	}
+	if len(unchecked) > 0 {
+		fmt.Fprintf(table, "NOT CHECKED: %s\n", strings.Join(unchecked, ", "))
 	}
 	return table.Flush()
 }
@@ -105,6 +115,9 @@ func (g Group) writeSummary(table io.Writer, name string) {
 	fmt.Fprintf(table, "  %d key deliveries, %.0f bytes/s per device (%.0f per sender, %.0f per listener)\n", g.KeyDeliveryCount, g.DeviceBytesPerS, g.SenderBytesPerS, g.ListenerBytesPerS)
 	fmt.Fprintf(table, "  frames: %d sent, %d withheld, %d decrypted, %d undecryptable; between settled members %d withheld, %d undecryptable\n",
 		g.Frames.Sent, g.Frames.Withheld, g.Frames.Decrypted, g.Frames.Undecryptable, g.SettledFrames.Withheld, g.SettledFrames.Undecryptable)
+	if g.StageCheckCount > 0 {
+		fmt.Fprintf(table, "  stage: %d frames checked at receivers after their sender lost the floor\n", g.StageCheckCount)
+	}
 	if g.AbandonedJoinCount+g.ExcludedPairCount+g.UnfinishedSampleCount > 0 {
 		fmt.Fprintf(table, "  %d abandoned joins, %d pairs excluded from joins, %d samples cut short by the end\n", g.AbandonedJoinCount, g.ExcludedPairCount, g.UnfinishedSampleCount)
 	}

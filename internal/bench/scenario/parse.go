@@ -169,6 +169,7 @@ func parseCallGroup(o *object, index, serverCount int) CallGroup {
 		Lobby:             readNumber(o, "lobby_s", 0, 0, maxSeconds),
 		HasSummaryRoster:  readChoice(o, "listener_roster", "full", "full", "summary") == "summary",
 		GuestFraction:     readNumber(o, "guest_fraction", 0.0, 0, 1),
+		HasStage:          readField(o, "has_stage", "true or false", false),
 		PastAttendeeCount: readNumber(o, "past_attendee_count", 0, 0, MaxDeviceCount),
 	}
 	if group.ServersPerCall.Min > serverCount {

@@ -130,6 +130,8 @@ type CallGroup struct {
 	PastAttendeeCount int `json:",omitempty"`
 	// GuestFraction of the users are guests, whom the creator has admitted before the run.
 	GuestFraction float64 `json:",omitempty"`
+	// HasStage lets only the senders send, and a listener while the creator gives it the floor for a speech.
+	HasStage bool `json:",omitempty"`
 }
 
 // Distribution is a range of integers. A constant has Min equal to Max.

@@ -10,3 +10,6 @@
 - [The checker excused a return after a ban had succeeded](return-after-a-saved-ban.md)
 - [Review of the tests that changed since version 0.2](test-review.md)
 - [One direct entry excused all later joins of a guest](direct-entry-excuses-later-joins.md)
+- [The gateway wrote private fields of `tls.Conn`](unsafe-writes-into-tls.md)
+- [A report passed promises that it had not checked](unchecked-promises-pass.md)
+- [The checker fell behind a call of 20,000 under faults](checker-falls-behind.md)
