@@ -21,8 +21,13 @@ func (d *Device) RecordConnect(now time.Duration) {
 
 // RecordSnapshot records that the home server answered a join or a resume with the roster.
 func (d *Device) RecordSnapshot(now time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	d.updateMembership(func(_ *Call, m *membership) {
-		m.confirmAdmission()
+		if d.roster.servedAt < max(d.connectedAt, m.requestedAt) {
+			d.roster.requestedAt, d.roster.servedAt = max(d.connectedAt, m.requestedAt), now
+		}
+		m.confirmAdmission(now)
 		m.acceptedAt = max(m.acceptedAt, d.connectedAt)
 		d.measureReattachment(m, now)
 	})
@@ -57,47 +62,25 @@ func (d *Device) hasDisconnectionCause(start, end time.Duration) bool {
 		timeline.mayFindDiskLoss(d.home, interval{start, end})
 }
 
-// RecordJoinDeferral records that the home server answered a join or a rejoin with a retry hint for overload. P5's 10 s then
-// run from the request that it admits.
-func (d *Device) RecordJoinDeferral(now time.Duration) {
-	c := d.call
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	m := d.current.Load()
-	if m != nil && m.isAdmitted {
-		return
-	}
-	switch {
-	case m != nil && m.isRejoin:
-		if m.admittedAt.load() != never {
-			c.report.ShedJoinCount++
-		}
-	case !d.wasShed:
-		d.wasShed = true
-		c.report.ShedJoinCount++
-	}
-	if m != nil {
-		m.admittedAt.store(never)
-		m.settlesAt.store(never)
-		c.invalidateSettledSet()
-	}
-}
-
 // canEnterRoom reports whether no fault keeps a device of home from joining: the server is settled with a server
 // of the room, or is one. It needs c.mutex.
 func (c *Call) canEnterRoom(home int, at time.Duration) bool {
 	for _, server := range c.servers {
 		path := c.timeline.getPath(home, server.number)
-		hasRoom := server.isInRoom() && server.enteredAt+catchUpAllowance <= at && !server.mayHaveLostRoom(c.timeline, at)
-		if hasRoom && path.settled.contains(at) && !path.capped.contains(at) {
+		if server.hasRoom(c.timeline, at) && path.settled.contains(at) {
 			return c.timeline.servers[home].reachableSettled.contains(at)
 		}
 	}
 	return false
 }
 
+func (s *roomServer) hasRoom(timeline *Timeline, at time.Duration) bool {
+	return s.isInRoom() && s.enteredAt+catchUpAllowance <= at && !s.mayHaveLostRoom(timeline, at)
+}
+
 // confirmAdmission takes a roster or a receipt of m, after which no retry hint excuses anything. It needs Call.mutex.
-func (m *membership) confirmAdmission() {
+func (m *membership) confirmAdmission(now time.Duration) {
+	m.device.checkShedJoin(now)
 	m.isAdmitted = true
 	if m.admittedAt.load() == never {
 		m.device.call.admitJoin(m, m.lastRequestedAt)

@@ -50,6 +50,8 @@ type Call struct {
 	settlementVersion atomic.Uint64
 	// settled is the cache of listSettledMembers, and needs no lock.
 	settled atomic.Pointer[settledSet]
+	// silent is the cache of listSilentMembers, and needs no lock.
+	silent atomic.Pointer[silentSet]
 	// hasUnusableKey is set once RuleKeyUnusable is broken. Until then a decryption changes no join's figure.
 	hasUnusableKey atomic.Bool
 
@@ -78,9 +80,10 @@ type user struct {
 	// server is set while the user is known to be in the room.
 	server                            *roomServer
 	banRequestedAt, banAcknowledgedAt time.Duration
-	// banSavedAt is the ban's first success, and banAcknowledgedAt its first answer that it is in force, saved or not.
-	banSavedAt time.Duration
-	// lastBan is the latest of those answers. Its eventID is that of an earlier one if it repeats that.
+	// sightings has the servers' removals of its memberships for the ban.
+	sightings []banSighting
+	// lastBan is the latest answer that the ban is in force, saved or not, and banAcknowledgedAt the first.
+	// Its eventID is that of an earlier one if it repeats that.
 	lastBan receipt
 }
 
@@ -151,7 +154,6 @@ func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgemen
 	if !acknowledgement.GetIsMirrored() && writeQuorum > 0 {
 		c.violations.add(RuleUnsavedSuccess, now, nil, "server %d answered the ban of %s as a success with is_mirrored false", creator, userID)
 	}
-	banned.banSavedAt = min(banned.banSavedAt, now)
 	banned.recordBanAnswer(c, now, acknowledgement, writeQuorum)
 }
 
@@ -183,13 +185,6 @@ func (u *user) recordBanAnswer(c *Call, now time.Duration, acknowledgement *pb.R
 	}
 }
 
-// mayHaveLostEveryBanCopy reports whether a disk loss by now may have destroyed every copy of the user's ban. No sender has then
-// been connected to the banning server throughout (P4). It needs c.mutex.
-func (c *Call) mayHaveLostEveryBanCopy(banned *user, now time.Duration) bool {
-	creator, last := c.options.CreatorServer, banned.lastBan
-	return len(c.timeline.listDiskLosses(creator, last.at, now)) > 0 && c.timeline.mayHaveLostEvent(creator, last.at, last.copyCount)
-}
-
 // ListServers lists the servers that are in the room. Finish needs the FinalState of each.
 func (c *Call) ListServers() []int {
 	c.mutex.Lock()
@@ -216,7 +211,7 @@ func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Rec
 
 func (c *Call) getUser(userID string) *user {
 	if c.users[userID] == nil {
-		c.users[userID] = &user{banRequestedAt: never, banAcknowledgedAt: never, banSavedAt: never, lastBan: receipt{at: never}}
+		c.users[userID] = &user{banRequestedAt: never, banAcknowledgedAt: never, lastBan: receipt{at: never}}
 	}
 	return c.users[userID]
 }
@@ -238,7 +233,8 @@ func (c *Call) addMembership(m *membership) {
 	owner.memberships = append(owner.memberships, m)
 	if owner.banRequestedAt != never {
 		m.dismiss(now, "the user was banned before the join")
-		if !c.mayHaveLostEveryBanCopy(owner, now) {
+		m.banRequestedAt.store(now)
+		if owner.isBanInForce(c, now) {
 			m.banAcknowledgedAt.store(max(owner.banAcknowledgedAt, now))
 		}
 		c.abortEntry(m.home)
@@ -258,30 +254,6 @@ func (c *Call) addMembership(m *membership) {
 		c.senders.Store(new(append(*c.senders.Load(), m)))
 	}
 	c.membershipsByID.addLast(c.listMemberships())
-}
-
-// mayHaveLostBan reports whether m has no leave, and its ban may have been lost with every disk
-// that had it, so that server could add m again at addedAt. A ban that has succeeded is lost only with its write quorum. It needs c.mutex.
-func (c *Call) mayHaveLostBan(m *membership, server int, addedAt, now time.Duration) bool {
-	banned := c.getUser(m.device.userID)
-	loss, isFound := c.timeline.findDiskLoss(c.options.CreatorServer, banned.banRequestedAt)
-	if !isFound || loss.start >= now || m.leftAt.load() <= now {
-		return false
-	}
-	if ownLoss, isFound := c.timeline.findDiskLoss(server, banned.banRequestedAt); !isFound || ownLoss.start >= now {
-		return false
-	}
-	hasKeptBan := func(server *roomServer) bool {
-		view := m.getView(server.slot)
-		return view.isDropped && len(c.timeline.listDiskLosses(server.number, view.changedAt, now)) == 0
-	}
-	// A repetition after the loss writes the ban again, which binds its own server at once, and a settled one within P1's limit.
-	hasSavedBan := banned.banSavedAt < addedAt
-	if server != c.options.CreatorServer {
-		hasSavedBan = banned.banSavedAt < addedAt-replicationLimit && c.timeline.getPath(c.options.CreatorServer, server).settled.contains(addedAt)
-	}
-	wasUnsaved := loss.start < banned.banSavedAt && !hasSavedBan && (banned.lastBan.copyCount == 0 || loss.start < banned.lastBan.at)
-	return wasUnsaved || c.mayHaveLostEveryBanCopy(banned, now) && !slices.ContainsFunc(c.servers, hasKeptBan)
 }
 
 // abortEntry notes the ban of a user whose join is not acknowledged. If that user was to be its first,
@@ -309,8 +281,11 @@ func (c *Call) admitUser(m *membership, now time.Duration) {
 // recordLeave dates m's leave by a sighting on the given server or on one of its devices.
 func (c *Call) recordLeave(now time.Duration, m *membership, server int, reason pb.LeaveReason) {
 	isUnrequestedModeration := isModeration(reason) && m.dismissedAt == never
-	if isModeration(reason) && server != m.home && !isUnrequestedModeration {
-		return // The home server may not have heard of the ban.
+	if isModeration(reason) && !isUnrequestedModeration {
+		m.addBanSighting(now, server)
+		if server != m.home && !c.timeline.getPath(server, m.home).settled.covers(now, now+replicationLimit) {
+			return // A home server that cannot hear of the ban records no leave. The sighting still binds the senders that can.
+		}
 	}
 	if m.leftAt.load() == never {
 		if isUnrequestedModeration || m.isProtected(c.timeline, now) {

@@ -26,6 +26,14 @@ func (b bitset) remove(index int) {
 	}
 }
 
+func (b bitset) intersect(other bitset) bitset {
+	common := slices.Clone(b[:min(len(b), len(other))])
+	for wordIndex := range common {
+		common[wordIndex] &= other[wordIndex]
+	}
+	return common
+}
+
 // all yields the indexes in order. The caller may remove the index that it was given.
 func (b bitset) all() iter.Seq[int] {
 	return func(yield func(int) bool) {

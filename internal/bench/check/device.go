@@ -38,6 +38,8 @@ type Device struct {
 	droppedAt time.Duration
 	// wasShed is set once an overloaded server has deferred its join.
 	wasShed bool
+	// shedSince is the start of a join or rejoin that has had a retry hint and no roster yet, or never.
+	shedSince time.Duration
 	// scheduledAt is the scheduled time of a join that is not requested yet, or never.
 	scheduledAt time.Duration
 	// startedAt is when it began to connect, or never.
@@ -64,7 +66,8 @@ func (c *Call) AddDevice(userID, deviceID string, homeServer int) *Device {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	d := c.deviceSlab.allocate()
-	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, startedAt: never, droppedAt: never, answeredAt: never}
+	*d = Device{call: c, userID: userID, deviceID: deviceID, home: homeServer, scheduledAt: never, startedAt: never, droppedAt: never, answeredAt: never, shedSince: never}
+	d.roster.servedAt = always
 	for _, unset := range []*atomicTime{&d.attachedAt, &d.detachedAt, &d.interruptedAt, &d.resumedAt, &d.nodeLostAt} {
 		unset.store(always)
 	}
@@ -118,6 +121,7 @@ func (d *Device) stop(now time.Duration, hasVanished bool) {
 			return
 		}
 		d.checkRejoin(now)
+		d.checkShedJoin(now)
 		d.stoppedAt.store(now)
 		d.hasVanished = hasVanished
 		d.countUnrequestedJoin(now, now)
@@ -236,7 +240,7 @@ func (d *Device) updateMembership(update func(*Call, *membership)) {
 func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receipt) {
 	d.updateMembership(func(c *Call, m *membership) {
 		m.joinAcknowledgedAt.storeMin(now)
-		m.confirmAdmission()
+		m.confirmAdmission(now)
 		m.settlesAt.storeMin(now + decryptabilityLimit)
 		c.invalidateSettledSet()
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()
@@ -330,7 +334,7 @@ func (d *Device) checkRejoin(now time.Duration) {
 	if m == nil || m == d.unrejoined || m.leftAt.load() >= m.dismissedAt || d.isStopped() {
 		return
 	}
-	if isModeration(m.leaveReason) || m.leaveReason == pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED {
+	if isModeration(m.leaveReason) {
 		return
 	}
 	c.report.Checks[P6]++

@@ -19,6 +19,11 @@ type deviceRoster struct {
 	changedAt map[int]time.Duration
 	// checkedUntil is the end of the last check of the whole roster.
 	checkedUntil time.Duration
+	// servedAt is when the first roster of the present connection arrived, which was requested no earlier than requestedAt.
+	requestedAt, servedAt time.Duration
+	// overdueTimes has, up to silenceCheckedUntil, how long it has kept members beyond P2's 60 s within its allowances.
+	overdueTimes        map[overdueMember]time.Duration
+	silenceCheckedUntil time.Duration
 	// summary has the present count. sampledSummary has an earlier one, which is judged watchDelay after it arrived.
 	summary, sampledSummary summaryState
 }
@@ -32,7 +37,7 @@ func (d *Device) RecordRosterAddition(now time.Duration, id MembershipID) {
 	}
 }
 
-// RecordRosterRemoval takes LEAVE_REASON_UNSPECIFIED for absence from a snapshot.
+// RecordRosterRemoval takes every reason but ENTRY_EXPIRED and OUT_OF_VIEW as final.
 func (d *Device) RecordRosterRemoval(now time.Duration, id MembershipID, reason pb.LeaveReason) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -64,13 +69,7 @@ func (d *Device) addToRoster(now time.Duration, m *membership) {
 	}
 	d.counters.rosterChecks.Add(1)
 	if d.roster.dropped.contains(m.index) {
-		d.call.mutex.Lock()
-		if d.call.mayHaveLostBan(m, own.home, now-ghostLimit, now) { // The frame may have taken that long.
-			d.roster.dropped.remove(m.index)
-		} else {
-			d.call.violations.add(RuleMemberReturned, now, m, "%v added %v again after its leave", own, m)
-		}
-		d.call.mutex.Unlock()
+		d.call.violations.add(RuleMemberReturned, now, m, "%v added %v again after its leave", own, m)
 	} else {
 		d.checkGhost(now, m)
 		d.checkRosterEntry(m, d.getCheckedInterval(now))
@@ -83,15 +82,15 @@ func (d *Device) addToRoster(now time.Duration, m *membership) {
 // A device that could not read during that time may still be reading older changes.
 func (d *Device) checkGhost(now time.Duration, m *membership) {
 	c, leftAt, since := d.call, m.leftAt.load(), now-ghostLimit
-	if leftAt >= since || d.wasInterrupted(since, now) || !c.timeline.servers[d.home].reachable.covers(since, now) ||
-		!c.timeline.getPath(m.home, d.home).connected.contains(now) {
+	if leftAt >= since || d.wasInterrupted(since, now) || !c.timeline.servers[d.home].reachable.covers(since, now) {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	server := c.getServer(d.home)
-	view, isSettled := m.getView(server.slot), c.timeline.getPath(m.home, d.home).settled.contains(now)
-	if (isSettled || !view.isPresent && view.changedAt < since) && !c.isSecondHand(m, server, now) {
+	view, path := m.getView(server.slot), c.timeline.getPath(m.home, d.home)
+	isOutdated := path.settled.contains(now) || !view.isPresent && view.changedAt < since
+	if isOutdated && path.connected.contains(now) && !c.isSecondHand(m, server, now) || server.mustHoldLeave(c.timeline, m, since) {
 		c.violations.add(RuleGhost, now, m, "the device of %v added %v, whose leave was recorded at %v", d.current.Load(), m, seconds(leftAt))
 	}
 }
@@ -103,6 +102,9 @@ func (d *Device) removeFromRoster(now time.Duration, m *membership, reason pb.Le
 	c, own := d.call, d.current.Load()
 	d.counters.rosterChecks.Add(1)
 	d.checkRosterEntry(m, d.getCheckedInterval(now))
+	if held := d.getUnsettledInterval(now); held.start < held.end {
+		d.checkSilentMember(m, held)
+	}
 	d.roster.present.remove(m.index)
 	if !isLeave(reason) || now >= own.endedAt.load() {
 		// A device that is no member any more may drop its whole roster.
@@ -111,8 +113,7 @@ func (d *Device) removeFromRoster(now time.Duration, m *membership, reason pb.Le
 	}
 	d.roster.dropped.add(m.index)
 	delete(d.roster.changedAt, m.index)
-	isForeignBan := isModeration(reason) && d.home != m.home && m.endedAt.load() <= now
-	if now < m.leftAt.load() && !isForeignBan {
+	if now < m.leftAt.load() && !m.hasBanSighting(d.home) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.recordLeave(now, m, d.home, reason)
@@ -135,7 +136,7 @@ func (d *Device) clearRoster(now time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.checkRoster(now)
-	d.roster = deviceRoster{checkedUntil: now}
+	d.roster = deviceRoster{checkedUntil: now, servedAt: always}
 }
 
 // getCheckedInterval returns the unchecked interval up to now in which the device has been an
@@ -151,6 +152,7 @@ func (d *Device) getCheckedInterval(now time.Duration) interval {
 
 // checkRoster checks every entry, and every absence of a current member, up to now.
 func (d *Device) checkRoster(now time.Duration) {
+	d.checkSilentMembers(now)
 	checked := d.getCheckedInterval(now)
 	if checked.start >= checked.end {
 		return

@@ -46,10 +46,11 @@ func TestMembershipThatSurvivesALongWipeIsProtectedAgain(t *testing.T) {
 		h.advanceTo(seconds)
 		h.expireLease(h.bob)
 	}
-	runBoundaryTests(t, []boundaryTest{{
-		name: "wipe", faults: []Fault{newFault(Wipe, 22, 40.5, 1)}, script: resumeAndExpire,
-		allowed: 50.999, forbidden: 51, expected: []Rule{RuleWrongfulLeave},
-	}})
+	for seconds, expected := range map[float64]Rule{42: RuleRejoinAfterShortOutage, 51: RuleWrongfulLeave} {
+		h := newHistory(t, newFault(Wipe, 22, 40.5, 1))
+		resumeAndExpire(h, seconds)
+		expectRules(t, h.finish(), expected)
+	}
 }
 
 func TestListingBeforeTheResumeDoesNotDecideALongWipe(t *testing.T) {
@@ -100,7 +101,7 @@ func TestAllowanceAfterAWipeNeedsEveryMirror(t *testing.T) {
 	}
 }
 
-func TestRollbackMayCostAJoinThatWasRequestedBeforeItsCopyAndCommittedAfter(t *testing.T) {
+func TestRollbackCanLoseAJoinThatWasRequestedBeforeItsCopyAndCommittedAfter(t *testing.T) {
 	rollback := newFault(Rollback, 20, 21, 1)
 	rollback.Age = toDuration(0.1)
 	commitAndExpire := func(h *history, seconds float64) {
@@ -114,9 +115,11 @@ func TestRollbackMayCostAJoinThatWasRequestedBeforeItsCopyAndCommittedAfter(t *t
 		dave.RecordConnect(h.now)
 		h.expireLease(dave)
 	}
-	runBoundaryTests(t, []boundaryTest{{
-		name: "no receipt", faults: []Fault{rollback}, script: commitAndExpire, allowed: 19.9, forbidden: 19.899, expected: []Rule{RuleWrongfulLeave},
-	}})
+	for seconds, expected := range map[float64]Rule{19.9: RuleRejoinAfterShortOutage, 19.899: RuleWrongfulLeave} {
+		h := newHistory(t, rollback)
+		commitAndExpire(h, seconds)
+		expectRules(t, h.finish(), expected)
+	}
 }
 
 func TestReceiptThatADeviceReadLateIsDatedByItsSighting(t *testing.T) {

@@ -36,7 +36,8 @@ func (c *Call) Finish(now time.Duration, states map[int]FinalState) *Report {
 	for _, d := range devices {
 		d.changeAttachment(now, func() {
 			d.checkRejoin(now)
-			if m := d.current.Load(); m != nil && m.isRejoin && m.admittedAt.load() == never && m.endedAt.load() == never {
+			d.checkShedJoin(now)
+			if m := d.current.Load(); m != nil && m.isRejoin && !m.isAdmitted && m.endedAt.load() == never {
 				d.checkMissingRoster(m, m.requestedAt, now, true)
 			}
 			d.countUnrequestedJoin(now, never)
@@ -195,5 +196,5 @@ func (c *Call) isLossExcused(r receipt) bool {
 	if r.subject != nil && r.sightedAt < r.at && r.subject.device.wasInterrupted(r.sightedAt, r.at) {
 		writtenAt = min(writtenAt, r.sightedAt)
 	}
-	return c.timeline.mayHaveLostEvent(r.server, writtenAt, r.copyCount) || c.timeline.mayHaveLostEvent(r.server, r.at, r.copyCount)
+	return c.timeline.mayHaveLostEvent(r.server, writtenAt, r.copyCount, never) || c.timeline.mayHaveLostEvent(r.server, r.at, r.copyCount, never)
 }

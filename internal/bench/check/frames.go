@@ -167,9 +167,8 @@ func (c *Call) checkSecrecy(m, sender *membership, frame Frame, outcome Outcome)
 			"%v decrypted a frame of %v under key index %#x to the wrong plaintext", m, sender, frame.KeyIndex)
 	}
 	var rule Rule
-	switch bannedAt := m.banAcknowledgedAt.load(); {
-	case frame.SentAt > m.leftAt.load()+lockoutLimit,
-		frame.SentAt > bannedAt+lockoutLimit && c.hasHeardBan(sender, bannedAt, frame.SentAt):
+	switch {
+	case frame.SentAt > m.leftAt.load()+lockoutLimit, frame.SentAt > m.findBanDeadline(c, sender):
 		m.device.counters.lockoutChecks.Add(1)
 		rule = RuleDepartedDecrypted
 	case frame.EncryptedAt < m.requestedAt-backwardSecrecyLimit:

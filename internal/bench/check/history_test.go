@@ -67,6 +67,9 @@ func newHistory(t testing.TB, faults ...Fault) *history {
 
 func newHistoryWith(t testing.TB, options TimelineOptions) *history {
 	options.ServerCount, options.RoundTrip, options.KeyMbitPerSecond = serverCount, 40*time.Millisecond, 10
+	if options.MayBeOverloaded == nil {
+		options.MayBeOverloaded = func(int) bool { return true }
+	}
 	timeline, err := NewTimeline(options)
 	if err != nil {
 		t.Fatal(err)

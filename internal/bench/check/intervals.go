@@ -39,6 +39,16 @@ func (s *intervalSet) remove(gap interval) {
 	*s = remaining
 }
 
+// intersect returns the times that both sets contain.
+func (s intervalSet) intersect(other intervalSet) (common intervalSet) {
+	for _, a := range s {
+		for _, b := range other {
+			common.add(max(a.start, b.start), min(a.end, b.end))
+		}
+	}
+	return common
+}
+
 // findSpanEnd returns the end of the first span of this length, from start on, that the set covers.
 func (s intervalSet) findSpanEnd(start, length time.Duration) time.Duration {
 	for _, candidate := range s {

@@ -250,8 +250,8 @@ func (d *Device) countUnrequestedJoin(now, abandonedAt time.Duration) {
 }
 
 // checkMissingRoster judges a join that has had no roster until end, when the run ends or else the device departs.
-// A device that departs while it is shed, or that the generator started late, has not shown that the join
-// would never have completed. It needs Call.mutex.
+// A device that departs while an overload sheds it, or that the generator started late, has not shown that the join
+// would never have completed, so only checkShedJoin judges it. It needs Call.mutex.
 func (d *Device) checkMissingRoster(m *membership, scheduledAt, end time.Duration, isRunOver bool) {
 	c, start := d.call, d.startedAt
 	if isRunOver {

@@ -39,10 +39,11 @@ func TestJoinThatNeverCompletes(t *testing.T) {
 			script: waitUntilEnd, allowed: 34, forbidden: 34.001, expected: []Rule{RuleJoinIncomplete, RuleMemberMissing},
 		},
 		{name: "no answer until the device departs", script: departAfter(false), allowed: 29.999, forbidden: 30, expected: incomplete},
-		{name: "shed until the run ends", script: departAfter(true), allowed: 59, forbidden: 60, expected: incomplete},
+		{name: "shed until the run ends", script: departAfter(true), allowed: 40, forbidden: 60, expected: []Rule{RuleJoinIncomplete, RuleShedJoinLate}},
+		{name: "shed until the device departs", script: departAfter(true), allowed: 40, forbidden: 40.001, expected: []Rule{RuleShedJoinLate}},
 		{
 			name: "shed from a restart until the run ends", faults: []Fault{newFault(Kill, 17, 19, 1)},
-			script: departAfter(true), allowed: 59, forbidden: 60, expected: incomplete,
+			script: departAfter(true), allowed: 40, forbidden: 60, expected: []Rule{RuleJoinIncomplete, RuleShedJoinLate},
 		},
 		{
 			name: "no connection", allowed: 29.999, forbidden: 30, expected: incomplete,

@@ -267,14 +267,11 @@ func (c *Call) checkGeneration(sender *membership, checked *generation) {
 
 // checkHolder compares the frames that m can decrypt, from the given step on, with its stay.
 func (c *Call) checkHolder(sender *membership, checked *generation, m *membership, rank stepRank) {
-	leftAt, bannedAt := m.leftAt.load(), m.banAcknowledgedAt.load()
-	firstAt, lastAt, afterBanAt := never, always, never
+	leftAt, banDeadline := m.leftAt.load(), m.findBanDeadline(c, sender)
+	firstAt, lastAt := never, always
 	for _, use := range checked.uses {
 		if rank.derives(use.rank) {
 			firstAt, lastAt = min(firstAt, use.first), max(lastAt, use.last)
-			if use.last > bannedAt+lockoutLimit {
-				afterBanAt = min(afterBanAt, max(min(use.first, use.last), bannedAt+lockoutLimit))
-			}
 		}
 	}
 	switch {
@@ -282,10 +279,10 @@ func (c *Call) checkHolder(sender *membership, checked *generation, m *membershi
 		c.violations.add(RuleKeyUsedAfterLeave, leftAt+lockoutLimit, m,
 			"%v sent a frame at %v under generation %d, which was encrypted for %v, whose leave was recorded at %v",
 			sender, seconds(lastAt), checked.number, m, seconds(leftAt))
-	case afterBanAt != never && c.hasHeardBan(sender, bannedAt, afterBanAt):
-		c.violations.add(RuleKeyUsedAfterBan, afterBanAt, m,
-			"%v sent a frame at %v under generation %d, which was encrypted for %v, whose ban was acknowledged at %v",
-			sender, seconds(lastAt), checked.number, m, seconds(bannedAt))
+	case lastAt > banDeadline:
+		c.violations.add(RuleKeyUsedAfterBan, max(min(firstAt, lastAt), banDeadline), m,
+			"%v sent a frame at %v under generation %d, which was encrypted for %v, whose ban was known at %v",
+			sender, seconds(lastAt), checked.number, m, seconds(banDeadline-lockoutLimit))
 	}
 	if firstAt < m.requestedAt-backwardSecrecyLimit {
 		c.violations.add(RuleEarlierKeyShared, m.requestedAt, m,

@@ -43,6 +43,8 @@ type membership struct {
 	banRequestedAt     atomicTime
 	banAcknowledgedAt  atomicTime
 	keepAliveSentAt    atomicTime
+	// banSightings is nil until a roster shows its ban. A stored slice never changes.
+	banSightings atomic.Pointer[[]banSighting]
 	// lockedOutAt is the latest time at which a sender stopped using a key that it holds.
 	lockedOutAt atomicTime
 
@@ -276,8 +278,7 @@ func (m *membership) isProtected(timeline *Timeline, now time.Duration) bool {
 
 // isLeave reports whether a removal from a roster is final.
 func isLeave(reason pb.LeaveReason) bool {
-	return reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED &&
-		reason != pb.LeaveReason_LEAVE_REASON_OUT_OF_VIEW
+	return reason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED && reason != pb.LeaveReason_LEAVE_REASON_OUT_OF_VIEW
 }
 
 // isModeration reports whether a server can remove a member for this reason before the member's

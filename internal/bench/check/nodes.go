@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// bootstrapDuration is how long the nodes of a wiped server must all run before they are its voters.
+const bootstrapDuration = 2 * time.Second
+
 // NodeFault is the loss of one node of a server that has several. Faults that overlap hit different nodes, or none if no node is left.
 type NodeFault struct {
 	Kind       FaultKind
@@ -34,9 +37,10 @@ func (f NodeFault) losesMarker() bool {
 
 func (f NodeFault) endsProcess() bool { return f.Kind == Kill || f.Kind == Wipe || f.Kind == Rollback }
 
-// getRecoveryEnd returns when the node must vote again, if its server has a leader meanwhile.
+// getRecoveryEnd returns when the node must vote again. One that has lost its disk is no voter until it has copied the store, for
+// which it has the allowance if its server has a leader meanwhile. Any other counts from the end of its fault.
 func (f NodeFault) getRecoveryEnd() time.Duration {
-	if f.endsProcess() {
+	if f.Kind == Wipe {
 		return max(f.End, f.majorityReturnAt) + catchUpAllowance
 	}
 	return f.End
@@ -72,7 +76,11 @@ func lacksMajority(faults []NodeFault, server int, at time.Duration) bool {
 // loss of a node changes the timeline, since it begins no allowance. A wiped node has no leader to copy from during the stops among serverFaults either.
 func listMajorityLosses(faults []NodeFault, serverFaults ...Fault) (losses []Fault) {
 	faults = listVoterFaults(faults)
+	serverFaults = slices.Concat(serverFaults, listBootstrapWaits(faults, serverFaults))
 	for _, stop := range serverFaults {
+		if stop.isUpperBound {
+			losses = append(losses, stop)
+		}
 		for index, wipe := range faults {
 			if wipe.Kind == Wipe && stop.stopsServer() && slices.Contains(stop.Servers, wipe.Server) && stop.Start <= wipe.End && wipe.End < stop.End {
 				faults[index].majorityReturnAt = max(wipe.majorityReturnAt, stop.End)
@@ -112,11 +120,26 @@ func listMajorityLosses(faults []NodeFault, serverFaults ...Fault) (losses []Fau
 	return losses
 }
 
+// listBootstrapWaits returns the times at which a server has no voting node, because all have lost their disks and one has not been
+// running with the others since. faults are in the order of their starts.
+func listBootstrapWaits(faults []NodeFault, serverFaults []Fault) (waits []Fault) {
+	for _, wipe := range serverFaults {
+		end := map[int]time.Duration{}
+		for _, f := range faults {
+			if end[f.Server] = max(end[f.Server], wipe.End); wipe.Kind == Wipe && slices.Contains(wipe.Servers, f.Server) && f.Start < end[f.Server]+bootstrapDuration && f.End > end[f.Server] {
+				waits = append(waits, Fault{Kind: Kill, Start: end[f.Server], End: f.End, Servers: []int{f.Server}, LosesMarker: true, isUpperBound: true})
+				end[f.Server] = f.End
+			}
+		}
+	}
+	return waits
+}
+
 // lacksNodeMarker reports whether a server may return from stop with a node that has no marker, because that node has
 // not voted since it lost its power or its disk.
 func lacksNodeMarker(faults []NodeFault, server int, stop Fault) bool {
 	return stop.Kind != Pause && stop.stopsServer() && slices.ContainsFunc(faults, func(f NodeFault) bool {
-		return f.Server == server && f.losesMarker() && f.Start <= stop.End && stop.Start < f.getRecoveryEnd()
+		return f.Server == server && f.losesMarker() && f.Start <= stop.End && stop.Start < max(f.End, f.majorityReturnAt)+catchUpAllowance
 	})
 }
 
@@ -166,11 +189,14 @@ func (d *Device) isBoundToLostNode(now time.Duration) bool {
 	})
 }
 
-// checkJoinDuringNodeLoss applies P5's 10 s to a whole join, its connection included. It needs c.mutex.
+// checkJoinDuringNodeLoss applies P5's 10 s to a whole join, its connection included, or from the admission of a shed one. It needs c.mutex.
 func (c *Call) checkJoinDuringNodeLoss(joiner *membership, completedAt time.Duration) {
 	d := joiner.device
 	deadline := d.startedAt + decryptabilityLimit
-	if !c.nodeLosses.contains(d.startedAt) || d.wasShed || d.wasInterrupted(d.startedAt, deadline) ||
+	if d.wasShed {
+		deadline = joiner.admittedAt.load() + decryptabilityLimit
+	}
+	if !c.nodeLosses.contains(d.startedAt) || d.wasInterrupted(d.startedAt, deadline) ||
 		!c.canEnterRoom(d.home, d.startedAt) || !c.canEnterRoom(d.home, deadline) {
 		return
 	}

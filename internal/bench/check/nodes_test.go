@@ -27,7 +27,7 @@ func TestServerIsDownOnlyWithoutAMajority(t *testing.T) {
 	}{
 		"one node at a time":           {[]NodeFault{newNodeFault(Wipe, 10, 20), newNodeFault(Pause, 30, 40), newNodeFault(Kill, 40, 50)}, nil},
 		"two nodes":                    {[]NodeFault{newNodeFault(Kill, 10, 30), newNodeFault(Partition, 20, 40)}, newLoss(Kill, 20, 30)},
-		"a node that has just started": {[]NodeFault{newNodeFault(Kill, 10, 15), newNodeFault(Kill, 20, 40)}, newLoss(Kill, 20, 20)},
+		"a node that has just started": {[]NodeFault{newNodeFault(Kill, 10, 15), newNodeFault(Kill, 20, 40)}, nil},
 		"a wiped node needs a leader":  {[]NodeFault{newNodeFault(Wipe, 10, 15), newNodeFault(Kill, 20, 40)}, newLoss(Kill, 20, 40)},
 		"a wiped node has had no leader": {
 			[]NodeFault{newNodeFault(Kill, 5, 40), newNodeFault(Wipe, 10, 15), newNodeFault(Pause, 49, 60), newNodeFault(Pause, 70, 80)},

@@ -57,7 +57,7 @@ func (t *Timeline) HasDiskLoss(server int, writtenAt, now time.Duration) bool {
 func (t *Timeline) hasCaughtUp(server, mirror int, writtenAt time.Duration, downtime interval) bool {
 	path := t.getPath(server, mirror)
 	copiedAt, isFound := path.settled.findFirst(writtenAt+replicationLimit, downtime.start)
-	if !isFound || path.capped.contains(copiedAt) {
+	if !isFound {
 		return false
 	}
 	losses := t.listDiskLosses(mirror, copiedAt, path.connected.findSpanEnd(downtime.end, catchUpAllowance)-1)
@@ -73,9 +73,9 @@ func (t *Timeline) hasLostDiskConcurrently(server, mirror int, writtenAt time.Du
 	})
 }
 
-// mayHaveLostEvent reports whether faults may have destroyed every copy of an event, which copyCount mirrors had at its receipt.
-func (t *Timeline) mayHaveLostEvent(server int, writtenAt time.Duration, copyCount int) bool {
-	return slices.ContainsFunc(t.listDiskLosses(server, writtenAt, never), func(loss Fault) bool {
+// mayHaveLostEvent reports whether faults may by now have destroyed every copy of an event, which copyCount mirrors had at its receipt.
+func (t *Timeline) mayHaveLostEvent(server int, writtenAt time.Duration, copyCount int, now time.Duration) bool {
+	return slices.ContainsFunc(t.listDiskLosses(server, writtenAt, now), func(loss Fault) bool {
 		downtime, _ := t.servers[server].down.findInterval(loss.Start)
 		lostCount := 0
 		for _, mirror := range t.servers[server].mirrors {

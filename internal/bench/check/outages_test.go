@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 func TestMirrorsFollowTheOrderOfNames(t *testing.T) {
@@ -95,13 +97,13 @@ func TestOnlyAServerThatCannotRuleOutAnOldDiskMayWait(t *testing.T) {
 	}
 }
 
-func TestRollbackMayCostAMembershipOnlyWithoutMirrors(t *testing.T) {
+func TestRollbackCanLoseAJoinOnlyWithoutMirrors(t *testing.T) {
 	rollback := newFault(Rollback, 20, 21, 1)
 	for _, test := range []struct {
 		faults   []Fault
 		expected []Rule
 	}{
-		{[]Fault{rollback, newFault(Partition, 15, 25, 1)}, nil},
+		{[]Fault{rollback, newFault(Partition, 15, 25, 1)}, []Rule{RuleRejoinAfterShortOutage}},
 		{[]Fault{rollback, newFault(Partition, 15, 25, 0)}, []Rule{RuleWrongfulLeave}},
 		{[]Fault{newFault(Kill, 20, 21, 1), newFault(Partition, 15, 25, 1)}, []Rule{RuleWrongfulLeave}},
 	} {
@@ -203,8 +205,8 @@ func TestJoinSettlesOnlyOnceItsServerCanReachTheRoom(t *testing.T) {
 	}
 }
 
-func TestServerMayDropTheRosterOnlyIfItsUnacknowledgedUserIsBanned(t *testing.T) {
-	for user, expected := range map[string]int64{"dave": 0, "another": 1} {
+func TestServerThatLeavesTheRoomGivesNoFinalReasonForLiveMembers(t *testing.T) {
+	for reason, expected := range map[pb.LeaveReason]int64{entryExpired: 0, banned: 1} {
 		timeline, err := NewTimeline(TimelineOptions{ServerCount: serverCount})
 		if err != nil {
 			t.Fatal(err)
@@ -213,16 +215,16 @@ func TestServerMayDropTheRosterOnlyIfItsUnacknowledgedUserIsBanned(t *testing.T)
 		call.AddDevice("alice", "phone", 0).RecordJoinRequest(0, MembershipID{1}, true)
 		call.AddDevice("dave", "phone", 1).RecordJoinRequest(0, MembershipID{2}, true)
 		call.RecordServerChange(1, 0, 1, MembershipID{1}, added)
-		call.RecordBanRequest(2, user)
-		call.RecordServerChange(3, 0, 1, MembershipID{1}, banned)
+		call.RecordBanRequest(2, "dave")
+		call.RecordServerChange(3, 0, 1, MembershipID{1}, reason)
 		if actual := call.violations.counts[RuleWrongfulLeave]; actual != expected {
-			t.Errorf("a ban of %s gave %d wrongful leaves, expected %d", user, actual, expected)
+			t.Errorf("%v gave %d wrongful leaves, expected %d", reason, actual, expected)
 		}
 	}
 }
 
-func TestMemberMayReturnOnlyIfItsBanHadNoSecondCopy(t *testing.T) {
-	for isMirrored, expected := range map[bool][]Rule{false: nil, true: {RuleMemberReturned}} {
+func TestMemberMayNotReturnAfterTheLossOfItsBan(t *testing.T) {
+	for _, isMirrored := range []bool{false, true} {
 		h := newHistory(t, newFault(Partition, 18, 19, 0), newFault(Rollback, 21, 22, 0))
 		h.advanceTo(20)
 		receipt := h.newReceipt()
@@ -232,7 +234,7 @@ func TestMemberMayReturnOnlyIfItsBanHadNoSecondCopy(t *testing.T) {
 		h.changeRosters(h.bob, banned, 0)
 		h.advanceTo(24)
 		h.changeRosters(h.bob, added, 0)
-		expectRules(t, h.finish(), expected...)
+		expectRules(t, h.finish(), RuleMemberReturned)
 	}
 }
 
@@ -268,8 +270,8 @@ func TestLaterKillDoesNotProtectADeviceThatStoppedBeforeItResumed(t *testing.T) 
 	}
 }
 
-func TestRollbackMayCostOnlyAJoinThatIsNewerThanItsCopy(t *testing.T) {
-	for age, expected := range map[float64][]Rule{20.001: nil, 19.999: {RuleWrongfulLeave}} {
+func TestRollbackCanLoseOnlyAJoinThatIsNewerThanItsCopy(t *testing.T) {
+	for age, expected := range map[float64][]Rule{20.001: {RuleRejoinAfterShortOutage}, 19.999: {RuleWrongfulLeave}} {
 		rollback := newFault(Rollback, 20, 21, 1)
 		rollback.Age = toDuration(age)
 		h := newHistory(t, rollback, newFault(Partition, 15, 25, 1))
@@ -305,7 +307,7 @@ func TestEventMayBeLostOnlyWithEveryCopy(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := timeline.mayHaveLostEvent(0, toDuration(10), test.copyCount); actual != test.expected {
+		if actual := timeline.mayHaveLostEvent(0, toDuration(10), test.copyCount, never); actual != test.expected {
 			t.Errorf("%s: mayHaveLostEvent is %t, expected %t", test.name, actual, test.expected)
 		}
 	}
@@ -423,7 +425,7 @@ func TestDeviceMayBeAheadOnlyOfAChangeThatItsServerMakes(t *testing.T) {
 }
 
 func TestDiskLossDelaysProtectionOnlyUntilTheJoinIsListedAgain(t *testing.T) {
-	for isListed, expected := range map[bool][]Rule{false: nil, true: {RuleWrongfulLeave}} {
+	for isListed, expected := range map[bool][]Rule{false: {RuleRejoinAfterShortOutage}, true: {RuleWrongfulLeave}} {
 		h := newHistory(t, newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 21.5, 1), newFault(Isolate, 25, 28, 1))
 		h.advanceTo(22)
 		h.bob.RecordConnect(h.now)
@@ -447,10 +449,11 @@ func TestInterruptionAfterADiskLossOnlyDelaysProtection(t *testing.T) {
 		h.advanceTo(seconds)
 		h.expireLease(h.bob)
 	}
-	runBoundaryTests(t, []boundaryTest{{
-		name: "rollback", faults: []Fault{newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 21.5, 1)}, script: interruptAndExpire,
-		allowed: 36.999, forbidden: 37, expected: []Rule{RuleWrongfulLeave},
-	}})
+	for seconds, expected := range map[float64]Rule{36.999: RuleRejoinAfterShortOutage, 37: RuleWrongfulLeave} {
+		h := newHistory(t, newFault(Rollback, 20.5, 21, 1), newFault(Partition, 15, 21.5, 1))
+		interruptAndExpire(h, seconds)
+		expectRules(t, h.finish(), expected)
+	}
 }
 
 func TestAbsenceFromASnapshotIsALeaveIfTheJoinSurvivedTheDiskLoss(t *testing.T) {

@@ -26,12 +26,12 @@ func (c *Call) checkMirroring(now time.Duration, server int, acknowledgement *pb
 		if _, isReached := path.reached.findFirst(writtenAfter-faultStartDelay, now+1); isReached {
 			reachedCount++
 		}
-		if _, isCapped := path.capped.findFirst(requestedAt, now+1); !isCapped && path.settled.covers(requestedAt, now) {
+		if path.settled.covers(requestedAt, now) {
 			settledCount++
 		}
 	}
 	switch isMirrored := acknowledgement.GetIsMirrored(); {
-	case isMirrored && reachedCount < neededCount && !c.timeline.hasApproximateFaults:
+	case isMirrored && reachedCount < neededCount:
 		c.violations.add(RuleFalselyMirrored, now, subject,
 			"server %d acknowledged an event with is_mirrored true, although it has reached %d of the %d mirrors that it needs since %v",
 			server, reachedCount, neededCount, seconds(writtenAfter))

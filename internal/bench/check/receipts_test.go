@@ -93,22 +93,21 @@ func TestRepetitionThatSucceedsRequiresTheEarlierBan(t *testing.T) {
 	}
 }
 
-func TestLostBanExcusesNoReturnAfterItsRepetitionHasSucceeded(t *testing.T) {
+func TestLostBanExcusesNoReturn(t *testing.T) {
 	// The unsaved ban is lost at 21 s, and its repetition succeeds at 40 s.
 	for name, test := range map[string]struct {
 		server       int
 		hasKeptDisk  bool
 		isDeviceOnly bool
 		returnedAt   float64
-		isViolation  bool
 	}{
 		"banning server, before the success": {returnedAt: 39},
-		"banning server, after it":           {returnedAt: 40.1, isViolation: true},
+		"banning server, after it":           {returnedAt: 40.1},
 		"its device, within a frame's delay": {isDeviceOnly: true, returnedAt: 44.9},
-		"its device, later":                  {isDeviceOnly: true, returnedAt: 45.1, isViolation: true},
+		"its device, later":                  {isDeviceOnly: true, returnedAt: 45.1},
 		"other server, within P1's limit":    {server: 2, returnedAt: 44.9},
-		"other server, later":                {server: 2, returnedAt: 45.1, isViolation: true},
-		"device of a server with its disk":   {server: 2, hasKeptDisk: true, isDeviceOnly: true, returnedAt: 39, isViolation: true},
+		"other server, later":                {server: 2, returnedAt: 45.1},
+		"device of a server with its disk":   {server: 2, hasKeptDisk: true, isDeviceOnly: true, returnedAt: 39},
 	} {
 		faults := []Fault{newFault(Partition, 18, 23, 0), newFault(Rollback, 21, 22, 0)}
 		if !test.hasKeptDisk {
@@ -128,8 +127,8 @@ func TestLostBanExcusesNoReturnAfterItsRepetitionHasSucceeded(t *testing.T) {
 		} else {
 			h.RecordServerChange(h.now, 0, test.server, h.bob.id, added)
 		}
-		if violations := h.finish().ViolationsByRule; violations[RuleMemberReturned] > 0 != test.isViolation {
-			t.Errorf("%s: the violations are %v, and isViolation is %t", name, violations, test.isViolation)
+		if violations := h.finish().ViolationsByRule; violations[RuleMemberReturned] == 0 {
+			t.Errorf("%s: the violations are %v, expected %s", name, violations, RuleMemberReturned)
 		}
 	}
 }

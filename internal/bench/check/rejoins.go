@@ -1,6 +1,10 @@
 package check
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
+)
 
 // maxShortOutage is the longest outage with a disk loss through which the promises keep every membership.
 const maxShortOutage = 12 * time.Second
@@ -8,15 +12,14 @@ const maxShortOutage = 12 * time.Second
 // checkForcedRejoin judges the leave of a membership that nobody ended, and that isProtected does not cover. The other
 // rules treat it as ended, so one lost membership is one violation. It needs c.mutex.
 func (c *Call) checkForcedRejoin(now time.Duration, m *membership) {
-	hasLostDisk := len(c.timeline.listDiskLosses(m.home, always, now)) > 0
 	switch {
 	case m.isProtectedWithoutNodeLoss(now):
 		c.violations.add(RuleBlockedDeviceRemoved, now, m, "%v was removed, although it sent a keep-alive to its lost node at %v", m, seconds(m.blockedKeepAliveAt))
-	case !hasLostDisk || now >= m.findGapEnd(c.timeline, now):
-	case m.isOutageShort(c.timeline, now):
-		c.violations.add(RuleRejoinAfterShortOutage, now, m, "%v was removed after a disk loss, although its server's outage lasted at most %v", m, maxShortOutage)
-	default:
+	case now >= m.findGapEnd(c.timeline, now):
+	case m.hasHadLongOutage(c.timeline, now):
 		c.report.ExcusedRejoinCount++
+	case !m.hasRecentGap(c.timeline, now):
+		c.violations.add(RuleRejoinAfterShortOutage, now, m, "%v was removed after a disk loss, although no outage of its server has exceeded %v since its last roster", m, maxShortOutage)
 	}
 }
 
@@ -24,27 +27,36 @@ func (m *membership) isProtectedWithoutNodeLoss(now time.Duration) bool {
 	return now < m.blockedKeepAliveAt+keepAliveGapLimit
 }
 
-// isOutageShort reports whether the home server was unavailable for at most maxShortOutage since it last accepted the
-// device. It is false if the join has no receipt, or if an earlier keep-alive gap may explain the leave.
-func (m *membership) isOutageShort(timeline *Timeline, now time.Duration) bool {
-	home := &timeline.servers[m.home]
-	for _, downtime := range home.down {
-		if downtime.end <= m.acceptedAt || !timeline.wasKilledSince(m.home, downtime.start, downtime.end) {
-			continue
-		}
-		// Restarts, isolations and a wait for mirrors that follow each other are one outage.
-		outageStart, outageEnd := downtime.start, now
-		for _, reachable := range home.reachable {
-			if reachable.end <= downtime.start {
-				outageStart = reachable.end
-			}
-		}
-		if settledAt, isFound := home.reachableSettled.findFirst(downtime.end, now+catchUpAllowance); isFound {
-			outageEnd = settledAt - catchUpAllowance
-		}
-		_, wasProtected := home.reachableSettled.findFirst(m.gapEndedAt+catchUpAllowance, downtime.start)
-		return downtime.start <= now && outageEnd-outageStart <= maxShortOutage &&
-			m.joinAcknowledgedAt.load() != never && (m.gapEndedAt == always || wasProtected)
+// hasHadLongOutage reports whether the home server has had an outage of over maxShortOutage, with or after a disk loss, since
+// it last accepted the device.
+func (m *membership) hasHadLongOutage(timeline *Timeline, now time.Duration) bool {
+	loss, hasLostDisk := timeline.findDiskLoss(m.home, always)
+	return hasLostDisk && slices.ContainsFunc(timeline.listOutages(m.home, now), func(outage interval) bool {
+		return outage.end > max(m.acceptedAt, loss.start) && outage.end-outage.start > maxShortOutage
+	})
+}
+
+// hasRecentGap reports whether a keep-alive gap has ended, and the home server has not had its allowance since to report the leave.
+func (m *membership) hasRecentGap(timeline *Timeline, now time.Duration) bool {
+	_, wasSettled := timeline.servers[m.home].reachableSettled.findFirst(m.gapEndedAt+catchUpAllowance, now)
+	return m.gapEndedAt != always && !wasSettled
+}
+
+// listOutages returns the times up to now at which the server could serve no device. One lasts from a stop or an isolation until
+// the server serves its roster again, and at the latest until its allowance begins. So a wait for mirrors is part of it.
+func (t *Timeline) listOutages(number int, now time.Duration) (outages intervalSet) {
+	server := &t.servers[number]
+	outages.add(always, now)
+	for _, settled := range server.reachableSettled.load() {
+		outages.remove(interval{settled.start - catchUpAllowance, settled.end})
 	}
-	return false
+	t.restoreMutex.Lock()
+	defer t.restoreMutex.Unlock()
+	times := append(slices.Sorted(maps.Keys(server.isServingFrom)), never)
+	for index, openedAt := range times {
+		if reachable, isReachable := server.reachable.findInterval(openedAt); isReachable && server.isServingFrom[openedAt] {
+			outages.remove(interval{openedAt, min(times[index+1], reachable.end)})
+		}
+	}
+	return outages
 }

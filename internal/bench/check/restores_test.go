@@ -85,11 +85,11 @@ func TestOnlyARolledBackServerMayBecomeUnreadyAgain(t *testing.T) {
 	}
 }
 
-func TestMemberMayReturnOnlyIfEveryCopyOfItsBanIsLost(t *testing.T) {
+func TestMemberMayNotReturnEvenIfEveryCopyOfItsBanIsLost(t *testing.T) {
 	for name, test := range map[string]struct {
 		wiped    []int
 		expected []Rule
-	}{"both holders are wiped": {[]int{0, 1}, nil}, "the mirror keeps its disk": {[]int{0}, []Rule{RuleMemberReturned}}} {
+	}{"both holders are wiped": {[]int{0, 1}, []Rule{RuleMemberReturned}}, "the mirror keeps its disk": {[]int{0}, []Rule{RuleMemberReturned}}} {
 		t.Run(name, func(t *testing.T) {
 			h := newHistory(t, newFault(Kill, 19, 23, 2), newFault(Wipe, 21, 22, test.wiped...))
 			h.advanceTo(20)

@@ -20,6 +20,7 @@ func (f finding) describe(m *membership) string {
 		RuleMemberMissing:      "lacks %v, a live member since %v",
 		RuleLeaveNotReplicated: "still has %v, whose leave was acknowledged at %v",
 		RuleDepartedMemberKept: "still has %v, whose leave was recorded at %v",
+		RuleBanUndone:          "has %v, whose user's ban was requested at %v",
 		RuleSilentMemberKept:   "still has %v over 30 s after its last keep-alive at %v",
 		RuleExpiredMemberKept:  "still has %v over 60 s after its last keep-alive at %v",
 		RuleCutOffMemberKept:   "still has %v, whose home server has been cut off since %v or earlier",

@@ -263,7 +263,7 @@ func TestSingleChanges(t *testing.T) {
 		}, []Rule{RuleRosterUnavailable}},
 		{"server leaves the room with its last user", func(h *history) {
 			h.ban(h.carol)
-			h.changeRosters(h.alice, banned, 2)
+			h.changeRosters(h.alice, entryExpired, 2)
 			h.changeRosters(h.bob, entryExpired, 2)
 			h.advanceTo(60)
 		}, nil},

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -122,22 +123,28 @@ func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *memb
 		return
 	}
 	c.report.Checks[P3]++
-	leftAt, path := m.leftAt.load(), c.timeline.getPath(m.home, server.number)
-	view := m.getView(server.slot)
-	if loss, isFound := c.timeline.findDiskLoss(server.number, view.changedAt); isFound && loss.start < now &&
-		(c.mayHaveLostBan(m, server.number, now-delay, now) || c.mayHaveLostLeave(m, now) && c.isSecondHand(m, server, now)) {
-		view.isDropped = false
-	}
+	leftAt, path, view := m.leftAt.load(), c.timeline.getPath(m.home, server.number), m.getView(server.slot)
 	switch {
 	case view.isDropped:
 		c.violations.add(RuleMemberReturned, now, m, "server %d added %v again after its leave", server.number, m)
-	case now-delay > leftAt+ghostLimit && path.connected.contains(now) && !c.isSecondHand(m, server, now):
+	case now-delay > leftAt+ghostLimit && (path.connected.contains(now) && !c.isSecondHand(m, server, now) || server.mustHoldLeave(c.timeline, m, now-delay)):
 		c.violations.add(RuleGhost, now, m,
 			"server %d added %v at %v, whose leave was recorded at %v", server.number, m, seconds(now-delay), seconds(leftAt))
 	}
 	server.countChange(&c.options, now, 1, 0)
 	view.isPresent, view.isReported, view.changeDueAt = true, false, never
 	view.firstAddedAt, view.changedAt = min(view.firstAddedAt, now), now
+}
+
+// mustHoldLeave reports whether the server has m's leave at a time: it has shown the leave, or was settled with the home server
+// when P1 or P3 required it to have it, and has kept its disk since.
+func (s *roomServer) mustHoldLeave(timeline *Timeline, m *membership, at time.Duration) bool {
+	dueAt := min(m.leaveAcknowledgedAt+replicationLimit, m.leftAt.load()+agreementLimit)
+	heldAt, isHeld := timeline.getPath(m.home, s.number).settled.findFirst(max(dueAt, s.enteredAt+agreementLimit), at)
+	if view := m.getView(s.slot); view.isDropped && !view.isPresent && view.changedAt <= at {
+		return true
+	}
+	return isHeld && s.isInRoom() && !timeline.HasDiskLoss(s.number, min(heldAt, m.leftAt.load()), at)
 }
 
 // isSecondHand reports whether the server may add m at now on the word of a third server. A server that cannot reach
@@ -152,7 +159,7 @@ func (c *Call) isSecondHand(m *membership, server *roomServer, now time.Duration
 // mayHaveLostLeave reports whether, by now, m's home server may have lost its leave before any mirror had it.
 func (c *Call) mayHaveLostLeave(m *membership, now time.Duration) bool {
 	leftAt := m.leftAt.load()
-	return leftAt < now && c.timeline.mayHaveLostEvent(m.home, leftAt, 0) && len(c.timeline.listDiskLosses(m.home, leftAt, now)) > 0
+	return leftAt < now && c.timeline.mayHaveLostEvent(m.home, leftAt, 0, now)
 }
 
 // isShownElsewhere reports whether m is, or until ghostLimit ago was, on the roster of a third server
@@ -174,19 +181,22 @@ func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *member
 	}
 	view.removalReason = reason
 	isHome := server.number == m.home
-	if server.hasExited && !isHome {
+	if server.hasExited && !isHome && (reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || !isLeave(reason)) {
 		return // A server that leaves the room drops the whole roster.
 	}
 	switch {
-	case isLeave(reason):
-		view.isDropped = true
-		c.recordLeave(now, m, server.number, reason)
 	case reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
 		// A snapshot gives no reason. For a membership that cannot resume, the reason is its leave,
 		// unless the server has lost its join, which a late mirror can still bring back.
 		hasLostJoin := func(loss Fault) bool { return loss.End > m.listedAtHomeAt && m.mayAnswerWithoutJoin(c.timeline, loss) }
 		if isHome && m.endedAt.load() <= now && !slices.ContainsFunc(c.timeline.listDiskLosses(m.home, m.requestedAt, now), hasLostJoin) {
 			m.leftAt.storeMin(now)
+		}
+	case isLeave(reason):
+		view.isDropped = true
+		c.recordLeave(now, m, server.number, reason)
+		if banned := c.getUser(m.device.userID); reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && banned.banRequestedAt <= now {
+			banned.sightings = append(banned.sightings, banSighting{server.number, now})
 		}
 	case c.timeline.getPath(m.home, server.number).settled.contains(now) && m.isProtected(c.timeline, now):
 		view.isReported = true
@@ -279,7 +289,7 @@ func (c *Call) findServerViolation(m *membership, server *roomServer, held inter
 	if at, isFound := settled.findFirst(max(held.start, m.leaveAcknowledgedAt+replicationLimit), held.end); isFound {
 		return finding{RuleLeaveNotReplicated, at, m.leaveAcknowledgedAt}
 	}
-	return c.findOverduePresence(m, server.number, held)
+	return cmp.Or(c.findOverduePresence(m, server.number, held), c.timeline.findSilentPresence(m, server.number, server.gapEndedAt, held), c.findUndoneBan(m, server.number, held))
 }
 
 // checkDisagreements compares the servers that had m during held with those that lacked it. This

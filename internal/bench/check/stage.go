@@ -15,6 +15,7 @@ const stageLimit = 10 * time.Second
 // The rules of a Stage.
 const (
 	RuleDecryptedWithoutRight Rule = "P9.decrypted_without_right"
+	RuleReceiversDisagree     Rule = "P9.receivers_disagree"
 	RuleSpeakerRefused        Rule = "P9.speaker_refused"
 )
 
@@ -100,11 +101,16 @@ func (s *Stage) HasLostAdmission(guestID string, server int, enteredAt, requeste
 	})
 }
 
-// Finish judges the frames. A check is a frame whose sender's right was certain.
+// Finish judges the frames. A check is a frame whose sender's right was certain, or on which its receivers must agree.
 func (s *Stage) Finish() *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := &Report{Violations: map[Promise]int64{}, ViolationsByRule: map[Rule]int64{}, Checks: map[Promise]int64{}}
+	type sentFrame struct {
+		senderUserID string
+		sentAt       time.Duration
+	}
+	firstResults := map[sentFrame]StageFrame{}
 	for _, frame := range s.frames {
 		isCertain := func(fact StageFact, value bool) bool { return s.isCertain(fact, value, frame) }
 		var rule Rule
@@ -117,8 +123,17 @@ func (s *Stage) Finish() *Report {
 			if !frame.IsDecrypted {
 				rule = RuleSpeakerRefused
 			}
-		default:
+		case !s.isQuiet(frame):
 			continue
+		default:
+			// Concurrent or unanswered requests may have either result, but all servers must have the same (P3).
+			key := sentFrame{frame.SenderUserID, frame.SentAt}
+			if first, isFound := firstResults[key]; !isFound {
+				firstResults[key] = frame
+				continue
+			} else if first.IsDecrypted != frame.IsDecrypted && s.timeline.getPath(first.ReceiverServer, frame.ReceiverServer).settled.contains(frame.SentAt) {
+				rule = RuleReceiversDisagree
+			}
 		}
 		if report.Checks[P9]++; rule == "" {
 			continue
@@ -131,10 +146,22 @@ func (s *Stage) Finish() *Report {
 	return report
 }
 
+// isQuiet reports whether the receiver's server must have every request that concerns the sender of frame.
+func (s *Stage) isQuiet(frame StageFrame) bool {
+	return !slices.ContainsFunc(s.requests, func(request StageRequest) bool {
+		isRelevant := slices.ContainsFunc(request.Writes, func(write StageWrite) bool { return write.appliesTo(frame.SenderUserID) })
+		return isRelevant && request.RequestedAt <= frame.ReceivedAt && !s.hasReached(&request, frame.ReceiverServer, frame.SentAt)
+	})
+}
+
+func (w StageWrite) appliesTo(userID string) bool {
+	return w.UserID == userID || w.UserID == "" && w.ExceptUserID != userID
+}
+
 // hasWrite reports whether the request sets fact to value for userID.
 func (r *StageRequest) hasWrite(fact StageFact, value bool, userID string) bool {
 	return slices.ContainsFunc(r.Writes, func(write StageWrite) bool {
-		return write.Fact == fact && write.Value == value && (write.UserID == userID || write.UserID == "" && write.ExceptUserID != userID)
+		return write.Fact == fact && write.Value == value && write.appliesTo(userID)
 	})
 }
 
@@ -160,8 +187,8 @@ func (s *Stage) isCertain(fact StageFact, value bool, frame StageFrame) bool {
 
 // isDurable reports whether request is acknowledged, and no disk loss by now may have destroyed its every copy.
 func (s *Stage) isDurable(request *StageRequest, now time.Duration) bool {
-	return request.Receipt != nil && (len(s.timeline.listDiskLosses(request.Server, request.FinishedAt, now)) == 0 ||
-		!s.timeline.mayHaveLostEvent(request.Server, request.FinishedAt, countStatedCopies(request.Receipt, s.timeline.servers[request.Server].writeQuorum)))
+	return request.Receipt != nil &&
+		!s.timeline.mayHaveLostEvent(request.Server, request.FinishedAt, countStatedCopies(request.Receipt, s.timeline.servers[request.Server].writeQuorum), now)
 }
 
 // hasReached reports whether server must have the effects of request, if it had any.
@@ -172,7 +199,9 @@ func (s *Stage) hasReached(request *StageRequest, server int, at time.Duration) 
 // isReplaced reports whether the server of later knew earlier, so that the two are not concurrent.
 func (s *Stage) isReplaced(earlier, later *StageRequest) bool {
 	isSameDisk := earlier.Server == later.Server && len(s.timeline.listDiskLosses(earlier.Server, earlier.RequestedAt, later.FinishedAt)) == 0
-	return isSameDisk && earlier.Receipt != nil && earlier.FinishedAt < later.RequestedAt || s.hasReached(earlier, later.Server, later.RequestedAt)
+	// A write reaches a connected server within their round trip.
+	isDelivered := earlier.FinishedAt+connectedRoundTripMax <= later.RequestedAt && s.timeline.getPath(earlier.Server, later.Server).settled.covers(earlier.RequestedAt, later.RequestedAt)
+	return earlier.Receipt != nil && (isSameDisk && earlier.FinishedAt < later.RequestedAt || isDelivered) || s.hasReached(earlier, later.Server, later.RequestedAt)
 }
 
 func (s *Stage) describeViolation(rule Rule, frame StageFrame) Example {

@@ -36,7 +36,8 @@ func TestStageRules(t *testing.T) {
 		"the speaker's server is paused":   {requests: []StageRequest{give, take}, faults: fault(Pause, 1), sentAtS: 50, expected: RuleDecryptedWithoutRight},
 		"the receiver's server is cut off": {requests: []StageRequest{give, take}, faults: fault(Partition, 2), sentAtS: 60},
 		"the revocation failed":            {requests: []StageRequest{give, failedTake}, sentAtS: 60},
-		"a concurrent floor":               {requests: []StageRequest{request(1, 38, give.Writes...), take}, sentAtS: 60},
+		"a concurrent floor":               {requests: []StageRequest{request(1, 39, give.Writes...), take}, sentAtS: 60},
+		"a peer's floor of 2 s before":     {requests: []StageRequest{request(1, 38, give.Writes...), take}, sentAtS: 60, expected: RuleDecryptedWithoutRight},
 		"an earlier floor of a peer":       {requests: []StageRequest{request(1, 20, give.Writes...), take}, sentAtS: 60, expected: RuleDecryptedWithoutRight},
 		"another user got the floor":       {requests: []StageRequest{give, request(0, 40, StageWrite{Fact: HasFloor, ExceptUserID: "@other:a"})}, sentAtS: 60, expected: RuleDecryptedWithoutRight},
 		"silenced":                         {requests: []StageRequest{open, silence}, sentAtS: 60, expected: RuleDecryptedWithoutRight},
@@ -80,7 +81,7 @@ func TestDirectAdmissionEndsTenSecondsAfterTheRuleDoes(t *testing.T) {
 		"within the limit":      {requests: []StageRequest{direct, knock}, requestedAt: 49 * time.Second, expected: true},
 		"after the limit":       {requests: []StageRequest{direct, knock}, requestedAt: 50 * time.Second},
 		"the return failed":     {requests: []StageRequest{direct, failedKnock}, requestedAt: time.Minute, expected: true},
-		"a concurrent rule":     {requests: []StageRequest{setRule(1, 38*time.Second, true), knock}, requestedAt: time.Minute, expected: true},
+		"a concurrent rule":     {requests: []StageRequest{setRule(1, 39*time.Second, true), knock}, requestedAt: time.Minute, expected: true},
 		"the server is cut off": {requests: []StageRequest{direct, knock}, faults: []Fault{{Kind: Partition, Servers: []int{1}, Start: 35 * time.Second, End: 100 * time.Second}}, requestedAt: time.Minute, expected: true},
 	} {
 		timeline, err := NewTimeline(TimelineOptions{ServerCount: 3, Faults: test.faults})
@@ -122,5 +123,21 @@ func TestAdmissionIsLostTenSecondsAfterALaterEnding(t *testing.T) {
 		if actual := stage.HasLostAdmission(guestID, 1, enteredAt, test.rejoinedAt, test.rejoinedAt+time.Second); actual != test.expected {
 			t.Errorf("%s: HasLostAdmission returned %t, expected %t", name, actual, test.expected)
 		}
+	}
+}
+
+func TestReceiversMustAgreeOnTheResultOfConcurrentRequests(t *testing.T) {
+	for sentAt, expected := range map[time.Duration][]Rule{49 * time.Second: nil, 50 * time.Second: {RuleReceiversDisagree}} {
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 3})
+		if err != nil {
+			t.Fatal(err)
+		}
+		stage := NewStage(timeline)
+		for server, hasFloor := range []bool{true, false} {
+			writes := []StageWrite{{Fact: HasFloor, Value: hasFloor, UserID: "speaker"}}
+			stage.RecordRequest(StageRequest{Server: server, RequestedAt: 39 * time.Second, FinishedAt: 40 * time.Second, Receipt: &pb.Receipt{}, Writes: writes})
+			stage.RecordFrame(StageFrame{SenderUserID: "speaker", ReceiverServer: server, SentAt: sentAt, ReceivedAt: sentAt, IsDecrypted: hasFloor})
+		}
+		expectRules(t, stage.Finish(), expected...)
 	}
 }

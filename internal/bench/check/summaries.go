@@ -111,7 +111,9 @@ func (d *Device) RecordRosterPage(now time.Duration, ids []MembershipID, hasMore
 		if m := d.findRosterMember(now, id); m != nil {
 			listed.add(m.index)
 			last = m.device
-			d.checkGhost(now, m)
+			if !d.roster.present.contains(m.index) { // The rules of the roster judge a member that it has.
+				d.checkGhost(now, m)
+			}
 		}
 	}
 	d.counters.rosterChecks.Add(int64(len(ids)) + 1)

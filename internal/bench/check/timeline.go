@@ -39,6 +39,8 @@ type Fault struct {
 	// RoundTrip and MbitPerSecond describe a SlowLink. Zero leaves either unchanged.
 	RoundTrip     time.Duration
 	MbitPerSecond float64
+	// IsApproximate is set if the fault may be shorter than stated.
+	IsApproximate bool
 	// isUpperBound marks a result of listMajorityLosses, during which the server may be up.
 	isUpperBound bool
 }
@@ -55,8 +57,8 @@ type TimelineOptions struct {
 	RoundTrip  time.Duration
 	Faults     []Fault
 	NodeFaults []NodeFault
-	// HasApproximateFaults is set if a fault may be shorter than stated.
-	HasApproximateFaults bool
+	// MayBeOverloaded reports, without the server's word, whether its load or its machine can overload it now. Nil means that none can be.
+	MayBeOverloaded func(server int) bool
 	// KeyMbitPerSecond is the bandwidth that keys need on a link. A cap at or above it excuses
 	// nothing. Zero means that every cap is below it.
 	KeyMbitPerSecond float64
@@ -64,10 +66,10 @@ type TimelineOptions struct {
 
 // Timeline says when each server was up and each pair was connected. Only the waits for mirrors depend on observations.
 type Timeline struct {
-	faults               []Fault
-	nodeFaults           []NodeFault
-	hasApproximateFaults bool
-	servers              []serverTimeline
+	faults     []Fault
+	nodeFaults []NodeFault
+	overloads  overloadLog
+	servers    []serverTimeline
 	// paths has ServerCount² elements. A server's path to itself exists while it is up.
 	paths []pathTimeline
 	// restoreMutex guards each server's isServingFrom, and orders the updates of the sets that depend on it.
@@ -80,6 +82,8 @@ type serverTimeline struct {
 	// out the catch-up allowances.
 	reachable        intervalSet
 	reachableSettled excusableSet
+	// hasUnheardPeer includes each time at which a path to it is unheard.
+	hasUnheardPeer intervalSet
 	// diskLosses has its wipes and rollbacks, in the order of their starts.
 	diskLosses []Fault
 	mirrors    []int
@@ -99,8 +103,9 @@ type pathTimeline struct {
 	capped intervalSet
 	// reached is when data can flow from the source to the target, however slowly.
 	reached intervalSet
-	// expired is when nothing that the source sent in the last 60 s can have reached the target,
-	// over any chain of servers.
+	// unheard is when nothing that the source sent in the last 60 s can have reached the target,
+	// over any chain of servers. expired is unheard without the target's allowances.
+	unheard intervalSet
 	expired excusableSet
 }
 
@@ -120,11 +125,11 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 	}
 	slices.SortStableFunc(options.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	timeline := &Timeline{
-		faults:               options.Faults,
-		nodeFaults:           options.NodeFaults,
-		hasApproximateFaults: options.HasApproximateFaults,
-		servers:              make([]serverTimeline, count),
-		paths:                make([]pathTimeline, count*count),
+		faults:     options.Faults,
+		nodeFaults: options.NodeFaults,
+		overloads:  overloadLog{mayBeOverloaded: options.MayBeOverloaded, byServer: make([]intervalSet, count)},
+		servers:    make([]serverTimeline, count),
+		paths:      make([]pathTimeline, count*count),
 	}
 	boundaries := []time.Duration{always, never}
 	for _, fault := range options.Faults {
@@ -144,8 +149,12 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 
 	timeline.assignMirrors(options.ServerNames)
 	builder := newTimelineBuilder(timeline)
+	exact := options
+	exact.Faults = slices.DeleteFunc(slices.Clone(options.Faults), func(f Fault) bool { return f.IsApproximate })
 	for i, start := range boundaries[:len(boundaries)-1] {
-		builder.addEpoch(interval{start, boundaries[i+1]}, newTopology(options, start))
+		epoch := interval{start, boundaries[i+1]}
+		builder.addEpoch(epoch, newTopology(options, start))
+		builder.addReachedPaths(epoch, newTopology(exact, start))
 	}
 	builder.addRestores()
 	return timeline, nil
@@ -235,7 +244,7 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 	b.addExpiries(epoch, network)
 }
 
-func (b *timelineBuilder) addExpiries(epoch interval, network *topology) {
+func (b *timelineBuilder) addReachedPaths(epoch interval, network *topology) {
 	reaches := network.computeReachability(network.isProvablyDown)
 	count := len(reaches)
 	for index := range b.timeline.paths {
@@ -246,8 +255,18 @@ func (b *timelineBuilder) addExpiries(epoch interval, network *topology) {
 		}
 		b.isBuffered[index] = network.isPaused[target] && (b.isBuffered[index] || !network.isProvablyDown[source] && !network.isDropped[source][target])
 		if reaches[source][target] {
-			b.heardAt[index] = epoch.end
 			b.timeline.paths[index].reached.add(epoch.start, epoch.end)
+		}
+	}
+}
+
+func (b *timelineBuilder) addExpiries(epoch interval, network *topology) {
+	reaches := network.computeReachability(network.isProvablyDown)
+	count := len(reaches)
+	for index := range b.timeline.paths {
+		source, target := index/count, index%count
+		if reaches[source][target] {
+			b.heardAt[index] = epoch.end
 			continue
 		}
 		for forwarder := range count {
@@ -256,6 +275,10 @@ func (b *timelineBuilder) addExpiries(epoch interval, network *topology) {
 			}
 		}
 		if !network.isDown[target] {
+			b.timeline.paths[index].unheard.add(max(epoch.start, b.heardAt[index]+expiryLimit), epoch.end)
+			if b.heardAt[index]+expiryLimit < epoch.end {
+				b.timeline.servers[target].hasUnheardPeer.add(epoch.start, epoch.end)
+			}
 			upSince := b.routedSince[target*count+target]
 			start := max(epoch.start, b.heardAt[index]+expiryLimit, upSince+catchUpAllowance)
 			b.timeline.paths[index].expired.planned.add(start, epoch.end)

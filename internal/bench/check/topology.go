@@ -114,12 +114,14 @@ func (n *topology) findRoute(a, b int) route {
 		found.isDirect = true
 		return found
 	}
+	hasUncappedRelay := false
 	for relay := range n.isDown {
 		if n.getRoundTrip(a, relay)+n.getRoundTrip(relay, b) < connectedRoundTripMax {
 			found.relays = append(found.relays, relay)
-			found.isCapped = found.isCapped || n.isCapped[relay]
+			hasUncappedRelay = hasUncappedRelay || !n.isCapped[relay]
 		}
 	}
+	found.isCapped = found.isCapped || found.exists() && !hasUncappedRelay
 	return found
 }
 

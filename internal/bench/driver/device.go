@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -131,13 +130,6 @@ func (d *device) watchFirstJoin() {
 	if !d.call.isBanned(d.User) {
 		d.call.driver.recordError("join", err)
 	}
-}
-
-// isShedding tells an overloaded server's retry hint from others, such as that of a server without a leader, which
-// has the same code and excuses nothing.
-func isShedding(err error) bool {
-	refusal, isRefusal := errors.AsType[*client.ServerError](err)
-	return isRefusal && refusal.RetryAfter > 0 && strings.Contains(refusal.Message, "overloaded")
 }
 
 // recordNow records r at the current time, unless the device is silenced.

@@ -79,6 +79,8 @@ type Options struct {
 	JoinLimiter *limiter.Limiter
 	// ObserveJoin, if set, gets each complete join of the figures with the name of its group.
 	ObserveJoin func(group string, trace check.JoinTrace)
+	// IsMachineSlow, if set, reports whether a machine of the server now has so little capacity that a small load can overload it.
+	IsMachineSlow func(server int) bool
 	// Split, if set, applies to the only element of Calls.
 	Split *Split
 }
@@ -149,7 +151,7 @@ func New(options Options) (*Driver, error) {
 // buildTimeline also sets lastFaultEnd.
 func (d *Driver) buildTimeline() (*check.Timeline, error) {
 	s := d.Plan.Scenario
-	options := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration(), HasApproximateFaults: len(d.ExternalSchedule.Faults) > 0}
+	options := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration(), MayBeOverloaded: d.newOverloadTest()}
 	for server := range s.Servers.Count {
 		options.ServerNames = append(options.ServerNames, d.Environment.GetEndpoint(server).Name)
 	}
@@ -163,7 +165,7 @@ func (d *Driver) buildTimeline() (*check.Timeline, error) {
 		}
 	}
 	var cappedServers []int
-	for _, f := range faults {
+	for index, f := range faults {
 		d.lastFaultEnd = max(d.lastFaultEnd, f.End)
 		if f.MegabitsPerSecond > 0 {
 			cappedServers = append(cappedServers, f.Servers...)
@@ -173,7 +175,8 @@ func (d *Driver) buildTimeline() (*check.Timeline, error) {
 		losesMarker := f.IsPowerLoss || hasNodes && (f.Kind == scenario.FaultWipe || f.Kind == scenario.FaultRollback)
 		options.Faults = append(options.Faults, check.Fault{
 			Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Servers: f.Servers, From: f.From, LosesMarker: losesMarker,
-			IsOneWay: f.IsOneWay, Age: f.Age.ToDuration(), RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
+			IsApproximate: index >= len(d.Schedule.Faults) && index < len(d.Schedule.Faults)+len(d.ExternalSchedule.Faults),
+			IsOneWay:      f.IsOneWay, Age: f.Age.ToDuration(), RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
 		})
 	}
 	options.KeyMbitPerSecond = d.Plan.EstimateKeyBandwidth(cappedServers)

@@ -157,3 +157,10 @@ func (c *conn) ReadCounters() tcp.Counters {
 	counters.SegmentSize = maxSegmentSize
 	return counters
 }
+
+// HasPacketLimit reports whether SetPacketLimit has been called.
+func (h *Host) HasPacketLimit() bool {
+	h.network.mutex.Lock()
+	defer h.network.mutex.Unlock()
+	return h.limit != nil
+}

@@ -86,10 +86,10 @@ func simulateMemberRoom(t *testing.T, serverCount int, test func(*fixture)) {
 func simulateScenario(t *testing.T, s *scenario.Scenario) { simulateScenarioWith(t, s, Options{}) }
 
 // simulateScenarioWith takes the seed and the servers from s.
-func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options) {
+func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options, ignoredRules ...check.Rule) {
 	options.Seed, options.ServerCount, options.NodeCounts, options.EdgeCounts = s.Seed, s.Servers.Count, s.Servers.NodeCounts, s.Servers.EdgeCounts
 	options.Scenario = s
-	simulate(t, options, func(f *fixture) { f.verifyScenario(s) })
+	simulate(t, options, func(f *fixture) { f.verifyScenario(s, ignoredRules...) })
 }
 
 func (f *fixture) verifyScenario(s *scenario.Scenario, ignoredRules ...check.Rule) *check.Report {

@@ -26,13 +26,12 @@ type Profile string
 const (
 	// SingleDisk lets one server lose its disk, so that another copy of each mirrored event survives (P1).
 	SingleDisk Profile = "single-disk"
-	// MultiDisk lets any servers lose their disks, except a server and its first two mirrors. It caps links down to 64 kbit/s.
+	// MultiDisk lets any servers lose their disks, except a server and all its mirrors. It caps links down to 64 kbit/s.
 	MultiDisk Profile = "multi-disk"
 	// SeveralNodes is SingleDisk with one or two servers of three or five nodes. Most faults hit one of their nodes.
 	// A server has its majority, or gets all its nodes back at once.
 	SeveralNodes Profile = "several-nodes"
-	// OverlappingNodes lets the faults of nodes overlap in any way. A bare majority may then wait for the other nodes, so
-	// the checker cannot know when such a server is up.
+	// OverlappingNodes lets the faults of nodes overlap in any way.
 	OverlappingNodes Profile = "overlapping-nodes"
 	// CoincidentActions is SeveralNodes with devices that act just as each fault begins or ends.
 	CoincidentActions Profile = "coincident-actions"
@@ -211,7 +210,7 @@ func (g *generator) addFault() {
 	g.Faults = append(g.Faults, added)
 }
 
-// mayDestroyLog reports whether, with added, a server and its first two mirrors lose their disks. No promise
+// mayDestroyLog reports whether, with added, a server and all its mirrors lose their disks. No promise
 // covers that server's rooms and users then.
 func (g *generator) mayDestroyLog(added scenario.Fault) bool {
 	count := g.Servers.Count
@@ -222,7 +221,7 @@ func (g *generator) mayDestroyLog(added scenario.Fault) bool {
 		}
 	}
 	for server := range count {
-		if hasLostDisk[server] && hasLostDisk[(server+1)%count] && hasLostDisk[(server+2)%count] {
+		if hasLostDisk[server] && hasLostDisk[(server+1)%count] && hasLostDisk[(server+2)%count] && hasLostDisk[(server+3)%count] {
 			return true
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
-// SlowFault is a time in which machines of one server are slow. The checker is not told of it, and so excuses nothing.
+// SlowFault is a time in which machines of one server are slow. It excuses only the shedding of joins.
 type SlowFault struct {
 	At, For scenario.Seconds
 	Server  int

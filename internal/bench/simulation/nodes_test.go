@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,9 +13,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
-	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/cluster"
-	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
@@ -412,75 +409,13 @@ func TestJoinThatAPausedNodeHeldDoesNotReplaceALaterJoin(t *testing.T) {
 	})
 }
 
-// These rules hold whenever the servers were up.
-var timelessRules = []check.Rule{
-	check.RuleEventNotDurable, check.RuleFalselyMirrored, check.RuleMemberReturned, check.RuleUnknownMember, check.RuleEventMissing, check.RuleFinalRostersDiffer, check.RuleFinalHeadsDiffer,
-	check.RuleKeyUsedAfterLeave, check.RuleDepartedDecrypted, check.RuleUnknownRecipient, check.RuleWrongPlaintext, check.RuleEarlierKeyShared, check.RuleEarlierDecrypted,
-}
-
-// mayLackMajority reports whether at is between the start of an overlap of two faults of one server's nodes, and the
-// allowance after both nodes vote again.
-func mayLackMajority(faults []scenario.Fault, at scenario.Seconds) bool {
-	for index, later := range faults {
-		for _, earlier := range faults[:index] {
-			end := max(earlier.At+earlier.For, later.At+later.For) + 2*nodeRecoveryDuration
-			if later.At <= at && at <= end && mayLoseMajority([]scenario.Fault{earlier}, []scenario.Fault{later}) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// mayAwaitWipedNodes reports whether at is between the wipe of a whole server and the allowance after its nodes vote again,
-// if faults of nodes delay that. Nodes without data elect a leader only once all of them run.
-func mayAwaitWipedNodes(faults []scenario.Fault, at scenario.Seconds) bool {
-	for _, wipe := range faults {
-		if wipe.Kind != scenario.FaultWipe || wipe.Node != "" {
-			continue
-		}
-		outage, isDelayed := wipe, false
-		for _, other := range faults {
-			if mayLoseMajority([]scenario.Fault{outage}, []scenario.Fault{other}) {
-				outage.For, isDelayed = max(outage.For, other.At+other.For-outage.At), true
-			}
-		}
-		if isDelayed && outage.At <= at && at <= outage.At+outage.For+2*nodeRecoveryDuration {
-			return true
-		}
-	}
-	return false
-}
-
-// isMajorityUnknown reports whether the checker may be wrong at a time about whether a majority votes.
-func isMajorityUnknown(faults []scenario.Fault, at scenario.Seconds) bool {
-	return mayLackMajority(faults, at) && mayAwaitWipedNodes(faults, at)
-}
-
 func TestOverlappingNodeSchedules(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			s := GenerateScenario(seed, OverlappingNodes)
 			simulate(t, Options{Seed: seed, ServerCount: s.Servers.Count, NodeCounts: s.Servers.NodeCounts}, func(f *fixture) {
-				result, err := f.Play(f.Context(), s)
-				f.requireNoError(err)
-				report := result.MergeChecks()
-				if report.Checks[check.P4] == 0 && report.Checks[check.P3] == 0 {
-					f.Errorf("the run checked %v obligations, expected some of P3 or P4", report.Checks)
-				}
-				for _, example := range report.Examples {
-					if slices.Contains(timelessRules, example.Rule) || !isMajorityUnknown(s.Faults, scenario.Seconds(example.AtS)) {
-						f.Fatalf("%s: violations %v\n%s%s\n%s", s.Name, report.ViolationsByRule, FormatScenario(s), example.Message, strings.Join(example.Timeline, "\n"))
-					}
-				}
-				// The examples are only the first violations of each rule.
-				for number, second := range report.Seconds {
-					start := scenario.Seconds(number)
-					if second.ViolationCount > 0 && !isMajorityUnknown(s.Faults, start) && !isMajorityUnknown(s.Faults, start+1) {
-						f.Fatalf("%s: second %d has %d violations of %v, and no wipe whose nodes a fault delays\n%s", s.Name, number, second.ViolationCount, report.ViolationsByRule, FormatScenario(s))
-					}
-				}
+				f.verifyScenario(s)
 			})
 		})
 	}

@@ -27,7 +27,7 @@ func (f *Federation) Play(ctx context.Context, s *scenario.Scenario) (*driver.Re
 		faults[index].IsPowerLoss = planned.IsPowerLoss || planned.EndsProcess() && f.drawFraction() < 2.0/3
 	}
 	schedule := fault.NewSchedule(s, faults)
-	calls, err := driver.New(driver.Options{Plan: planned, Schedule: schedule, Calls: planned.Calls, Environment: f, Clock: &f.Clock})
+	calls, err := driver.New(driver.Options{Plan: planned, Schedule: schedule, Calls: planned.Calls, Environment: f, Clock: &f.Clock, IsMachineSlow: f.isMachineSlow})
 	if err != nil {
 		return nil, err
 	}

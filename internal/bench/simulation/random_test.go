@@ -60,6 +60,12 @@ func TestLowThresholdSchedules(t *testing.T) {
 	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
 }
 
+// knownFailures has the rules that an open bug breaks in one seed. That bug has an expected-failure test in test/known-issues.
+var knownFailures = map[string][]check.Rule{
+	"TestMultiDiskSchedules/seed=14":   {check.RuleMemberReturned},                           // two-snapshots-return-a-leaver
+	"TestLowThresholdSchedules/seed=8": {check.RuleMemberMissing, check.RuleRostersDisagree}, // slow-load-delays-a-roster
+}
+
 func simulateSeeds(t *testing.T, profile Profile, options Options) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -71,7 +77,7 @@ func simulateSeeds(t *testing.T, profile Profile, options Options) {
 			s.Network.DeviceRoundTrip = max(s.Network.DeviceRoundTrip, scenario.Milliseconds(*deviceRoundTrip))
 			options := options
 			options.LeaderDeviceCount = int(seed % 3) // Zero is the default, which no scenario reaches.
-			simulateScenarioWith(t, s, options)
+			simulateScenarioWith(t, s, options, knownFailures[t.Name()]...)
 		})
 	}
 }

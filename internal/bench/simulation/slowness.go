@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,4 +53,11 @@ func (s *Server) newCoreDelay(running *process, selectDuration func(*Slowness) t
 			_ = running.clock.Sleep(running.ctx, selectDuration(slowness)) // The loop notices the end of its process.
 		}
 	}
+}
+
+// isMachineSlow reports whether a node of server has a Slowness, a slow disk or a packet limit.
+func (f *Federation) isMachineSlow(server int) bool {
+	return slices.ContainsFunc(f.Servers[server].Nodes, func(node *Server) bool {
+		return node.slowness.Load() != nil || time.Duration(node.disk.syncDelay.Load()) > maxSyncDelay || node.identity.Config.Limits.MaxPacketsPerSecond > 0 || node.host.HasPacketLimit()
+	})
 }

@@ -9,10 +9,6 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
-// maxLoadDelay bounds the sum of the step delays of a room's loads in one run of a core. A room with past members has so many steps that
-// their delays alone, with the start that precedes them, would exceed the 10 s of P3.
-const maxLoadDelay = 6 * time.Second
-
 // newGraphTuning returns nil unless the federation has low thresholds. Computation takes no virtual time, and
 // a scenario's rooms are small, so without them no graph ever has a job.
 //
@@ -45,18 +41,8 @@ func (f *Federation) newGraphTuning(processClock clock.Clock) *graph.Tuning {
 		graph.JobResolution: f.drawDuration(0, 40*time.Millisecond),
 		graph.JobReview:     f.drawDuration(0, 10*time.Millisecond),
 	}
-	var mutex sync.Mutex // guards loadDelays
-	loadDelays := map[[2]any]time.Duration{}
-	tuning.Throttle = func(ctx context.Context, roomID string, kind graph.JobKind) {
-		delay := f.drawDuration(0, maxStepDurations[kind])
-		if kind == graph.JobLoad {
-			mutex.Lock()
-			key := [2]any{ctx, roomID}
-			delay = min(delay, maxLoadDelay-loadDelays[key])
-			loadDelays[key] += delay
-			mutex.Unlock()
-		}
-		_ = processClock.Sleep(ctx, delay) // The job notices the end of ctx.
+	tuning.Throttle = func(ctx context.Context, _ string, kind graph.JobKind) {
+		_ = processClock.Sleep(ctx, f.drawDuration(0, maxStepDurations[kind])) // The job notices the end of ctx.
 	}
 	return tuning
 }

@@ -54,7 +54,6 @@ func removeRandomLocalMembers(h *townHall, random *rand.Rand) {
 			}
 		}
 	}
-	requestedAt := h.Clock.GetElapsed()
 	ctx, cancel := context.WithTimeout(h.ctx, hallRequestTimeout)
 	defer cancel()
 	var receipt *pb.Receipt
@@ -72,14 +71,13 @@ func removeRandomLocalMembers(h *townHall, random *rand.Rand) {
 		appendLocked(&h.removals.mutex, &h.removals.devices, d)
 	}
 	for _, d := range pending {
-		h.guests.visits.Go(func() { h.recordRemovedFirstJoin(d, requestedAt) })
+		h.guests.visits.Go(func() { h.recordRemovedFirstJoin(d) })
 	}
 }
 
-// recordRemovedFirstJoin waits for the result of the first join of d, which was pending at removedAt. The time of a removal is
-// not mirrored, so the join may stay if the server has lost its disk by then.
-func (h *townHall) recordRemovedFirstJoin(d *device, removedAt time.Duration) {
-	if _, err := d.WaitJoined(h.ctx); err == nil && !h.timeline.HasDiskLoss(d.server, removedAt, h.Clock.GetElapsed()) {
+// recordRemovedFirstJoin waits for the result of the first join of d, which was pending at its removal.
+func (h *townHall) recordRemovedFirstJoin(d *device) {
+	if _, err := d.WaitJoined(h.ctx); err == nil {
 		appendLocked(&h.removals.mutex, &h.removals.devices, d)
 	}
 }

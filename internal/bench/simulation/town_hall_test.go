@@ -67,6 +67,9 @@ func simulateTownHalls(t *testing.T, profiles ...Profile) {
 			s := GenerateScenario(seed, profiles[seed%int64(len(profiles))])
 			AddDeviceNodes(s)
 			simulateTownHall(t, s, nil, func(h *townHall, report *check.Report) {
+				if report.Checks[check.P9] == 0 {
+					h.Error("no frame of the hall was judged")
+				}
 				for _, example := range report.Examples {
 					h.Errorf("%s at %.3f s: %s\n%s", example.Rule, example.AtS, example.Message, strings.Join(example.Timeline, "\n"))
 				}
@@ -148,9 +151,8 @@ func simulateTownHall(t *testing.T, s *scenario.Scenario, filterFrame func(*pb.S
 			script.Go(func() { h.playActions(s.Duration.ToDuration(), random) })
 			script.Go(func() { h.sendFrames(s.Duration.ToDuration() + hallSettleTimeout) })
 		}
-		_, err := f.Play(f.Context(), s)
+		f.verifyScenario(s)
 		script.Wait()
-		f.requireNoError(err)
 		time.Sleep(hallSettleTimeout)
 		verify(h, h.stage.Finish())
 	})

@@ -2,6 +2,7 @@
 
 - [The test of a throttled tab failed now and then](background-tab-test.md)
 - [What the checker excused, and what the schedules never drew](checker-excuses.md)
+- [The checker had excuses that the promises do not grant](ungranted-excuses.md)
 - [`rollcall cluster` could pick a port that browsers refuse](cluster-picks-a-blocked-port.md)
 - [Alerts of a tester's history checker](history-checker-alerts.md)
 - [Two expected-failure tests could bind the same socket](known-issue-tests-share-a-socket.md)

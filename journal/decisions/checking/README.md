@@ -34,3 +34,4 @@
 | [addition-age-review](addition-age-review.md) | Review of dated additions, held members and cut-off peers |
 | [rejoin-and-replay-review](rejoin-and-replay-review.md) | Review of pinned rows, recent events in memory, prefetched rooms, the parallel replay, and the rollback to 0.4 |
 | [limits-on-separate-machines](limits-on-separate-machines.md) | Every run of the largest fault scenarios on 40 machines, with its violations |
+| [excuses](excuses.md) | What counts as an overload, who dates a ban, and which excuses stay |

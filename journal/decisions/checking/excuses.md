@@ -1,0 +1,18 @@
+# What the checker may excuse
+
+[The bug's record](../../bugs/tests/ungranted-excuses.md) lists the excuses that were removed. These are the cases in which the promises left a choice.
+
+| Question | Decision | Rejected |
+| --- | --- | --- |
+| What shows an overload? | A load of 500 in the plan, or a machine that the simulation has slowed. It lasts until 10 s after the last hint. | The server's metrics, which are its word again. Its CPU time, which shows no shortage of packets or of the disk. A rate of admissions, of which a driver sees only its own part. |
+| Who dates a ban? | Any server that is settled with the home server. Any other sighting binds the senders that are connected to its server. | Any roster for every sender: one beside a home server that is cut off cannot know, and that server has recorded no leave. |
+| When does a restarted node count? | At the end of its fault. The simulation passes rolling restarts with gaps of 0.1 s. | 2 s later, which is an allowance under another name. |
+| What does a device get in a crash loop? | One allowance for each silent member, in all. | None. That was my first guess, and failed 4 of about 230 schedules: after one long outage, devices keep their server's unresumed members for its grace period, which the allowance grants. |
+| When are two moderators' requests ordered? | At 1 s, the longest round trip of connected servers. | 10 s, P3's limit, under which a revocation after 9 s was never judged. |
+
+## What stays
+
+- A server with a load of 500 or more is believed for as long as it gives hints. Its joins must complete by the end of the run.
+- `TestOverloadedMachineSchedules` ignores the rules of lateness, because its machines cannot keep up with their running calls.
+- Two default seeds break a rule because of an open bug, and `knownFailures` names them. Both bugs have expected-failure tests.
+- An event is excused if faults may have destroyed every copy, as P1 says. That includes a ban whose server and write quorum have all lost their disks.
