@@ -67,6 +67,7 @@ type Call struct {
 	receipts       []receipt
 	heals          []heal
 	joinSamples    []joinSample
+	pairs          pairSelector
 	// finalReadAt is when the latest read of the final states began, or never.
 	finalReadAt time.Duration
 	// report collects the figures and checks that are not counted per device.
@@ -105,6 +106,7 @@ func NewCall(options CallOptions) *Call {
 	options.FramesEnd = cmp.Or(options.FramesEnd, never)
 	c := &Call{options: options, timeline: options.Timeline, users: map[string]*user{}, finalReadAt: never}
 	c.violations.call, c.nodeLosses = c, listNodeLosses(c.timeline, options.Servers)
+	c.pairs.call = c
 	c.report.Checks = map[Promise]int64{}
 	c.memberships.Store(new([]*membership))
 	c.members.Store(new([]*membership))

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// bitset is a growing set of membership indexes.
+// bitset is a growing set of membership indexes or server numbers.
 type bitset []uint64
 
 func (b bitset) contains(index int) bool {
@@ -32,6 +32,15 @@ func (b bitset) intersect(other bitset) bitset {
 		common[wordIndex] &= other[wordIndex]
 	}
 	return common
+}
+
+func (b bitset) intersects(other bitset) bool {
+	for index := range min(len(b), len(other)) {
+		if b[index]&other[index] != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // all yields the indexes in order. The caller may remove the index that it was given.

@@ -59,7 +59,7 @@ func (c *Call) findOverduePresence(m *membership, server int, held interval) fin
 // findOverdueAbsence checks P3 for m's absence during held, which must start at the deadline for
 // its arrival or later. It needs c.mutex.
 func (c *Call) findOverdueAbsence(m *membership, server int, held interval) finding {
-	if held.start >= held.end {
+	if held.start >= min(held.end, m.dismissedAt, m.leftAt.load()) {
 		return finding{}
 	}
 	protected := m.getProtectedInterval(c.timeline, held.end)

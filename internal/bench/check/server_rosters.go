@@ -264,7 +264,7 @@ func (c *Call) checkViews(m *membership, now time.Duration) {
 		return
 	}
 	m.divergedAt = min(m.divergedAt, held.start)
-	c.checkDisagreements(m, held)
+	c.pairs.checkDisagreements(m, held)
 }
 
 func (c *Call) reportMissingChange(at time.Duration, server *roomServer, m *membership) {
@@ -290,26 +290,6 @@ func (c *Call) findServerViolation(m *membership, server *roomServer, held inter
 		return finding{RuleLeaveNotReplicated, at, m.leaveAcknowledgedAt}
 	}
 	return cmp.Or(c.findOverduePresence(m, server.number, held), c.timeline.findSilentPresence(m, server.number, server.gapEndedAt, held), c.findUndoneBan(m, server.number, held))
-}
-
-// checkDisagreements compares the servers that had m during held with those that lacked it. This
-// covers members whose home server is connected to neither.
-func (c *Call) checkDisagreements(m *membership, held interval) {
-	isOld := held.end > m.divergedAt+agreementLimit
-	if !isOld && !c.hasHeal(interval{m.divergedAt - catchUpAllowance, held.end}) {
-		return
-	}
-	for _, holder := range c.servers {
-		if !holder.isCheckable() || !m.getView(holder.slot).isPresent {
-			continue
-		}
-		for _, other := range c.servers {
-			if other.isCheckable() && !m.getView(other.slot).isPresent {
-				c.measureDisagreement(m, holder, other, held.end)
-				c.checkDisagreement(m, holder, other, held)
-			}
-		}
-	}
 }
 
 func (c *Call) checkDisagreement(m *membership, holder, other *roomServer, held interval) {

@@ -93,6 +93,8 @@ type serverTimeline struct {
 	restores []restore
 	// isServingFrom has the times at which its roster stream opened (true) or broke (false).
 	isServingFrom map[time.Duration]bool
+	// connectedPeers and settledPeers index its paths. settledPeers ignores the waits for mirrors.
+	connectedPeers, settledPeers peerIndex
 }
 
 type pathTimeline struct {
@@ -157,6 +159,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 		builder.addReachedPaths(epoch, newTopology(exact, start))
 	}
 	builder.addRestores()
+	timeline.indexPeers()
 	return timeline, nil
 }
 

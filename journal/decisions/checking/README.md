@@ -3,6 +3,7 @@
 | Entry | Decision |
 | --- | --- |
 | [checker](checker.md) | Promises judged from what clients observe |
+| [checker-speed](checker-speed.md) | Checking a call of 20,000 on 100 servers under faults |
 | [simulation](simulation.md) | The real server on virtual time |
 | [protocol-model](protocol-model.md) | Leases and key validity in Spin |
 | [mutation-checks](mutation-checks.md) | Rules broken on purpose |
