@@ -135,6 +135,8 @@ func (c *controller) observeMeasurement(measured measurement) {
 	switch {
 	case c.ignoredCount > 0 && !isProbing:
 		c.ignoredCount--
+	case c.toleratesLoss(measured):
+		c.increaseRate(maxGrowth)
 	case measured.lossShare > 0 && (c.countSinceDecrease > settlingCount || c.shortage != PacketShortage):
 		c.decreaseRate(PacketShortage, max(1-measured.lossShare, 0.5))
 	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:

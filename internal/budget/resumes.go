@@ -13,6 +13,10 @@ const (
 	maxResumeRate     = 6000
 	// lateResumeWait is the wait from which resumes go ahead of the keys that have waited less than MaxPace.
 	lateResumeWait = MaxPace / 2
+	// At one packet a second for each device, the minimum share of Resume needs 20 s for all. resumeFloorFactor makes that 5 s (P5, P6).
+	resumeFloorFactor = 4
+	// maxToleratedLossShare is what a loss of about an eighth in each direction shows as. An overshoot of the host's limit shows more.
+	maxToleratedLossShare = 0.25
 )
 
 // SetDeviceCount sets the number of devices that have a membership, and how many of them have yet to resume it
@@ -42,6 +46,13 @@ func (b *Budget) countWaitingResumes() int {
 // writes that outrank them.
 func computeResumeRate(resumeCount int) float64 {
 	return float64(resumeCount*ResumePacketCount) / lateResumeWait.Seconds()
+}
+
+// toleratesLoss reports whether the rate grows despite a loss, because resumes would otherwise wait over MaxPace. Traffic that no budget
+// paces can keep a host at a light loss, which a low rate then does not relieve, while each waiting device dials again.
+func (c *controller) toleratesLoss(measured measurement) bool {
+	return measured.lossShare > 0 && measured.lossShare < maxToleratedLossShare && !measured.isBusy &&
+		c.rate < min(computeResumeRate(measured.resumeCount)/2, resumeFloorFactor*c.floor)
 }
 
 // AddUnansweredResumes counts the resumes that wait for the core. A negative count removes them.

@@ -110,3 +110,26 @@ func TestWritesToDevicesWithoutAPathAreNoLoss(t *testing.T) {
 		}
 	}
 }
+
+// P5, P6: the loss does not depend on the rate, as on a lossy uplink or beside traffic that the budget does not pace.
+func TestLightLossLeavesWaitingResumesARateAboveTheFloor(t *testing.T) {
+	const deviceCount = 17_000
+	for name, test := range map[string]struct {
+		lossShare        float64
+		resumeCount      int
+		minRate, maxRate float64
+	}{
+		"light loss":  {0.15, deviceCount / 2, 2.5 * deviceCount, 4.5 * deviceCount},
+		"heavy loss":  {0.4, deviceCount / 2, deviceCount, deviceCount},
+		"few resumes": {0.15, deviceCount / 10, deviceCount, deviceCount},
+	} {
+		c := newController(0)
+		c.floor = deviceCount
+		for index := range 100 {
+			c.observeMeasurement(measurement{lossShare: test.lossShare, spentRate: c.rate, resumeCount: test.resumeCount})
+			if index >= 20 && (c.rate < test.minRate || c.rate > test.maxRate) {
+				t.Fatalf("%s: the rate is %.0f after %d measurements, expected %.0f to %.0f", name, c.rate, index, test.minRate, test.maxRate)
+			}
+		}
+	}
+}

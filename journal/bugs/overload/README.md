@@ -39,3 +39,4 @@
 - [A slow start ended the memberships whose resumes waited behind Opens](resumes-behind-opens.md)
 - [A slow server looked cut off after it had replaced a link](replaced-link-looks-cut-off.md)
 - [After a restart, resumes waited at their edges, although they cost the event loop little](cheap-resumes-wait-at-their-edges.md)
+- [A light packet loss after a restart left the resumes 20 s](light-loss-starves-resumes.md)
