@@ -63,11 +63,8 @@ func (u *user) isBanInForce(c *Call, now time.Duration) bool {
 	return !c.timeline.mayHaveLostEvent(creator, last.at, last.copyCount, now) || u.mustHaveBan(c, creator, now)
 }
 
-// findUndoneBan checks m's presence on the server during held, if its user is banned. It needs c.mutex.
+// findUndoneBan checks the presence of m, whose user is banned, on the server during held. It needs c.mutex.
 func (c *Call) findUndoneBan(m *membership, server int, held interval) finding {
-	if m.banRequestedAt.load() == never {
-		return finding{}
-	}
 	banned := c.getUser(m.device.userID)
 	for _, at := range []time.Duration{held.start, held.end - 1} {
 		if held.contains(at) && (banned.mustHaveBan(c, server, at) || server == c.options.CreatorServer && banned.isBannedBeforeJoin(c, m, at)) {

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -289,7 +288,14 @@ func (c *Call) findServerViolation(m *membership, server *roomServer, held inter
 	if at, isFound := settled.findFirst(max(held.start, m.leaveAcknowledgedAt+replicationLimit), held.end); isFound {
 		return finding{RuleLeaveNotReplicated, at, m.leaveAcknowledgedAt}
 	}
-	return cmp.Or(c.findOverduePresence(m, server.number, held), c.timeline.findSilentPresence(m, server.number, server.gapEndedAt, held), c.findUndoneBan(m, server.number, held))
+	found := c.findOverduePresence(m, server.number, held)
+	if found.rule == "" && held.start < server.gapEndedAt+catchUpAllowance { // No start's allowance lasts longer.
+		found = c.timeline.findSilentPresence(m, server.number, server.gapEndedAt, held)
+	}
+	if found.rule == "" && m.banRequestedAt.load() != never {
+		found = c.findUndoneBan(m, server.number, held)
+	}
+	return found
 }
 
 func (c *Call) checkDisagreement(m *membership, holder, other *roomServer, held interval) {
