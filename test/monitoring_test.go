@@ -17,6 +17,7 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/certificate"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -147,6 +148,20 @@ func TestOldCopyOfAMovedServerStopsServing(t *testing.T) {
 	waitForHealthLevel(t, moved, "single_instance", 2)
 	call.monitorFor(limits.ResumeGrace + 3*time.Second)
 	call.addDevice(moved, "latecomer", "phone")
+}
+
+func TestLogAndStatusReportAnExpiredCertificate(t *testing.T) {
+	t.Parallel()
+	north, _ := startTwoOperators(t, executable)
+	north.waitForOutput("certificate", "status")
+	expired, err := certificate.Create(certificate.Request{Seed: []byte("seed"), CommonName: "north.test", NotBefore: time.Unix(1e9, 0), NotAfter: time.Unix(1.1e9, 0)}, nil)
+	requireSuccess(t, err)
+	requireSuccess(t, os.WriteFile(north.resolvePath("certificate.pem"), expired.CertificatePEM, 0o600))
+	requireSuccess(t, os.WriteFile(north.resolvePath("certificate.key"), expired.KeyPEM, 0o600))
+	waitUntil(t, convergenceLimit, func() error {
+		return checkContains(readFile(t, north.process.LogPath), `level=ERROR msg="health check changed" check=certificate`, "expired on 2004-11-09")
+	})
+	north.expectFailure("certificate.pem expired on 2004-11-09", "status")
 }
 
 func TestStatusFailsWhileTheKeyFileLacksTheCurrentKey(t *testing.T) {

@@ -13,9 +13,6 @@ import (
 	"github.com/rollcall/rollcall/internal/gateway"
 )
 
-// certificateWarningPeriod is how long before its expiry a certificate gets a warning.
-const certificateWarningPeriod = 14 * 24 * time.Hour
-
 type configCommand struct {
 	Check configCheckCommand `cmd:"" help:"Check the configuration and every file that it names."`
 }
@@ -82,7 +79,7 @@ func checkCertificate(console *Console, devices config.Devices) error {
 	switch remaining := time.Until(loaded.Leaf.NotAfter); {
 	case remaining < 0:
 		return fmt.Errorf("%s: the certificate expired on %s", devices.CertificateFile, expiry)
-	case remaining < certificateWarningPeriod:
+	case remaining < gateway.CertificateWarningPeriod:
 		console.printNotice("Warning: %s expires on %s.", devices.CertificateFile, expiry)
 	}
 	return nil

@@ -85,6 +85,27 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 	checkNoError(t, err)
 }
 
+func TestErrorNamesEachMistake(t *testing.T) {
+	text := strings.Replace(minimalFile, `"a.example"`, "5", 1) + `listen = 1
+[limits]
+max_call_size = 'many'
+request_burst = 0
+[logs]
+level = 'loud'
+[log]
+format = json
+level = 'loud'
+`
+	_, err := parse("f", []byte(text), nil)
+	expected := []string{"f:1: ", "f:6: ", "f:8: limits.max_call_size: ", "f:9: limits.request_burst: ", "f:10: ", "f:13: ", "f:14: log.level: "}
+	for _, part := range expected {
+		checkError(t, err, part)
+	}
+	if err != nil && strings.Count(err.Error(), "\n") != len(expected)-1 {
+		t.Errorf("error = %v, expected %d lines", err, len(expected))
+	}
+}
+
 func TestPlainTextNeedsLoopbackOrProxy(t *testing.T) {
 	for settings, isAccepted := range map[Devices]bool{
 		{ListenAddress: "[::1]:1"}:                                       true,

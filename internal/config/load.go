@@ -30,14 +30,15 @@ func Load(path string) (Config, error) {
 }
 
 func parse(path string, text []byte, environment []string) (Config, error) {
-	c := NewDefault()
-	if err := decodeTOML(path, text, &c); err != nil {
-		return Config{}, err
+	decoded := decodePartially(path, text)
+	c, errs := decoded.Config, decoded.mistakes
+	if !decoded.isComplete {
+		return Config{}, errors.Join(errs...)
 	}
 	settings := listSettings("", reflect.ValueOf(&c).Elem())
 	variables, err := applyEnvironment(settings, environment)
 	if err != nil {
-		return Config{}, err
+		return Config{}, errors.Join(append(errs, err)...)
 	}
 	for _, s := range settings {
 		baseDirectory := filepath.Dir(path)
@@ -49,8 +50,7 @@ func parse(path string, text []byte, environment []string) (Config, error) {
 		}
 	}
 
-	var errs []error
-	lineNumbers := findLineNumbers(text)
+	lineNumbers := findLineNumbers(decoded.text)
 	problems := c.findProblems()
 	for _, s := range settings {
 		// It would look like a way to publish no name.
@@ -59,6 +59,9 @@ func parse(path string, text []byte, environment []string) (Config, error) {
 		}
 	}
 	for _, problem := range problems {
+		if decoded.isOmitted(problem.key) {
+			continue
+		}
 		source := path
 		if variable := variables[problem.key]; variable != "" {
 			source = variable

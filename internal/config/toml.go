@@ -37,7 +37,7 @@ func decodeTOML(path string, text []byte, target any) error {
 		lineNumbers := map[string]int{}
 		for next := range listExpressions(part) {
 			if earlier := lineNumbers[next.key]; earlier != 0 {
-				return fmt.Errorf("%s:%d: %s: line %d has the same key in another letter case", path, next.lineNumber, next.key, earlier)
+				return newLineError(path, next.lineNumber, "%s: line %d has the same key in another letter case", next.key, earlier)
 			}
 			lineNumbers[next.key] = next.lineNumber
 		}
@@ -45,7 +45,7 @@ func decodeTOML(path string, text []byte, target any) error {
 		for _, s := range settings {
 			key := s.key
 			if previous[key] != defaults[key] && previous[key] != values[key] {
-				return fmt.Errorf("%s:%d: %s: line %d sets another value", path, lineNumbers[key], key, previousLineNumbers[key])
+				return newLineError(path, lineNumbers[key], "%s: line %d sets another value", key, previousLineNumbers[key])
 			}
 			previousLineNumbers[key] = max(previousLineNumbers[key], lineNumbers[key])
 		}
@@ -90,7 +90,7 @@ func decodePart(path string, text []byte, target any) error {
 		if key := strings.Join(at.Key(), "."); settingKeyPattern.MatchString(key) || key != "" && !isKeyFile {
 			cause = fmt.Sprintf("%q: %s", key, cause)
 		}
-		return fmt.Errorf("%s:%d: %s", path, lineNumber, cause)
+		return lineError{path, lineNumber, cause}
 	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var errs []error
@@ -106,12 +106,11 @@ func decodePart(path string, text []byte, target any) error {
 		}
 		return err
 	}
-	if isWellFormed := toml.Unmarshal(text, new(map[string]any)) == nil; isWellFormed {
-		errorLine, _ := malformed.Position()
+	if errorLine, _ := malformed.Position(); isWellFormedThrough(text, errorLine) {
 		lineNumbers := findLineNumbers(text)
 		for _, s := range settings {
 			if lineNumbers[s.key] == errorLine {
-				return fmt.Errorf("%s:%d: %s: expected %s", path, errorLine, s.key, s.describeType())
+				return newLineError(path, errorLine, "%s: expected %s", s.key, s.describeType())
 			}
 		}
 	}
@@ -122,6 +121,16 @@ func decodePart(path string, text []byte, target any) error {
 		return describe(malformed, "expected key = 'value', with each key once")
 	}
 	return describe(malformed, strings.TrimPrefix(malformed.Error(), "toml: "))
+}
+
+// isWellFormedThrough reports whether text has no syntax error at or before lineNumber.
+func isWellFormedThrough(text []byte, lineNumber int) bool {
+	err := toml.Unmarshal(text, new(map[string]any))
+	if malformed, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
+		errorLine, _ := malformed.Position()
+		return errorLine > lineNumber
+	}
+	return err == nil
 }
 
 // suggestSetting names the table of a key that was put under another one.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -30,6 +31,17 @@ func LoadCertificate(settings config.Devices) (*tls.Certificate, error) {
 		return nil, fmt.Errorf("load %s with %s: %w", settings.CertificateFile, settings.PrivateKeyFile, err)
 	}
 	return &certificate, nil
+}
+
+// CertificateWarningPeriod is how long before its expiry a certificate gets a warning.
+const CertificateWarningPeriod = 14 * 24 * time.Hour
+
+// GetCertificateExpiry returns that of the certificate in use. hasCertificate is false for plain HTTP.
+func (g *Gateway) GetCertificateExpiry() (expiresAt time.Time, hasCertificate bool) {
+	if g.certificate == nil {
+		return time.Time{}, false
+	}
+	return g.certificate.current.Load().Leaf.NotAfter, true
 }
 
 // certificateReloader holds the last valid certificate that it read from the configured files.

@@ -17,6 +17,7 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/platform/redact"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -52,7 +53,7 @@ func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	if s.nodes != nil {
 		checks = append(checks, checkNodes(s.getNodeStatus()))
 	}
-	checks = append(checks, s.health.checkProviders()...)
+	checks = slices.Concat(checks, checkCertificate(s), s.health.checkProviders())
 	if current != nil {
 		checks = append(checks,
 			newHealthCheck("restore", current.mirror.CheckRecovery(), "the start waits for no mirror"),
@@ -74,6 +75,23 @@ func checkDirectory(holder *directory.Holder) []*pb.HealthCheck {
 	}
 }
 
+// checkCertificate returns no check for plain HTTP.
+func checkCertificate(s *server) []*pb.HealthCheck {
+	expiresAt, hasCertificate := s.gateway.GetCertificateExpiry()
+	if !hasCertificate {
+		return nil
+	}
+	date := expiresAt.UTC().Format(time.DateOnly)
+	check := newHealthCheck("certificate", nil, "it expires on "+date)
+	switch remaining := expiresAt.Sub(s.Clock.WallTime()); {
+	case remaining < 0:
+		check = newHealthCheck(check.Name, fmt.Errorf("%s expired on %s, so devices refuse this server; replace it", s.Config.Devices.CertificateFile, date), "")
+	case remaining < gateway.CertificateWarningPeriod:
+		check.Level = pb.HealthLevel_HEALTH_LEVEL_WARNING
+	}
+	return []*pb.HealthCheck{check}
+}
+
 func (h *healthState) checkProviders() (checks []*pb.HealthCheck) {
 	for _, status := range h.authenticator.ListProviderStatuses() {
 		checks = append(checks, checkProvider(status))
@@ -84,7 +102,7 @@ func (h *healthState) checkProviders() (checks []*pb.HealthCheck) {
 // listFailedLocalChecks returns the failed checks that can differ between nodes, in the form for a node's report.
 func (s *server) listFailedLocalChecks() (failed []*pb.HealthCheck) {
 	current, _ := s.peekRun() // Only a leader has one.
-	for _, check := range slices.Concat(checkDirectory(s.Directory), s.health.checkProviders(), []*pb.HealthCheck{s.keys.checkQueues(current)}) {
+	for _, check := range slices.Concat(checkDirectory(s.Directory), checkCertificate(s), s.health.checkProviders(), []*pb.HealthCheck{s.keys.checkQueues(current)}) {
 		if check.Level == pb.HealthLevel_HEALTH_LEVEL_FAILED {
 			check.Detail = strings.ToValidUTF8(check.Detail[:min(len(check.Detail), maxReportedDetailSize)], "")
 			failed = append(failed, check)
