@@ -109,7 +109,7 @@ func (x *messageInbox) appendDelivery(frame *frameBuffer, own *outbox, now clock
 	delivery, size := &pb.MessageDelivery{Receipts: x.receipts}, 0
 	for len(x.queue) > 0 && len(x.openCounts) < maxOpenDeliveryCount && size < deliverySize && len(delivery.Messages) < limits.MaxMessageRecipientCount {
 		next := x.takeMessage()
-		if next.sender.isRemoved || next.sender.isUnconfirmed || now.Sub(next.queuedAt) > limits.MessageTimeout || !(messageRouter{own.room}).mayReceive(own.member, next.isForModerators) {
+		if next.sender.isRemoved || next.sender.isUnconfirmed || now.Sub(next.queuedAt) > limits.MessageTimeout || !(messageRouter{own.room}).mayReceive(next.sender, own.member, next.isForModerators) {
 			continue
 		}
 		sealed := &pb.SealedMessage{Sender: describeMessagePeer(next.sender), Sequence: next.sequence, IsForModerators: next.isForModerators, Ciphertext: next.ciphertext}

@@ -128,6 +128,9 @@ func (r messageRouter) listRecipients(author *member, query *pb.RecipientQuery, 
 	if len(recipients) > limits.MaxMessageRecipientCount {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the moderators have %d devices in the call, and a message reaches at most %d", len(recipients), limits.MaxMessageRecipientCount)
 	}
+	if slices.ContainsFunc(recipients, func(listed *member) bool { return r.isSilencedFor(author, listed) }) {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s is silenced, and may write only to moderators", author.userID)
+	}
 	list := &pb.RecipientList{}
 	for _, listed := range recipients {
 		list.Recipients = append(list.Recipients, describeMessagePeer(listed))
@@ -171,9 +174,12 @@ func (r messageRouter) routeBundle(own *outbox, bundle *pb.MessageBundle, now cl
 }
 
 // mayReceive is checked by the sender's edge, and by the recipient's before each write.
-func (r messageRouter) mayReceive(recipient *member, isForModerators bool) bool {
-	_, isModerator := slices.BinarySearch(r.moderators.GetUserIds(), recipient.userID)
-	return recipient.content.AcceptsMessages && !recipient.isUnconfirmed && (isModerator || !isForModerators)
+func (r messageRouter) mayReceive(author, recipient *member, isForModerators bool) bool {
+	return recipient.content.AcceptsMessages && !recipient.isUnconfirmed && (!isForModerators || r.isModerator(recipient.userID)) && !r.isSilencedFor(author, recipient)
+}
+
+func (r messageRouter) isSilencedFor(author, recipient *member) bool {
+	return author.stageRole == pb.StageRole_STAGE_ROLE_SILENCED && !r.isModerator(recipient.userID)
 }
 
 // splitByOrigin sends whole towards those of its targets that are in the roster.
@@ -181,7 +187,7 @@ func (r messageRouter) splitByOrigin(author *member, whole *pb.KeyRouteMessage, 
 	for _, o := range r.origins {
 		var indexes []int
 		for index, prefix := range whole.Targets {
-			if target := r.byPrefix.findMember(r.byHandle, o.server, prefix); target != nil && (whole.Kind == kindReceipts || r.mayReceive(target, whole.IsForModerators)) {
+			if target := r.byPrefix.findMember(r.byHandle, o.server, prefix); target != nil && (whole.Kind == kindReceipts || r.mayReceive(author, target, whole.IsForModerators)) {
 				indexes = append(indexes, index)
 			}
 		}

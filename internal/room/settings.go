@@ -151,3 +151,8 @@ func (s *authState) checkSetting(sender string, content *pb.RoomSetting) error {
 	}
 	return cmp.Or(s.checkLevel(sender, "set "+content.Name, defaultModeratorLevel), s.checkLevel(sender, "set "+content.Name+" to that level", content.GetLevel()))
 }
+
+// HasInviteLevel reports whether the power level of userID suffices for an invite or a ring.
+func (s Settings) HasInviteLevel(userID string) bool {
+	return s.GetUserLevel(userID) >= min(s.GetNumber(InviteLevel), ModeratorLevel)
+}

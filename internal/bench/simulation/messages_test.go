@@ -145,6 +145,34 @@ func TestMessagesReachOnlyTheirRecipients(t *testing.T) {
 	}
 }
 
+func TestSilencedMemberWritesOnlyToModerators(t *testing.T) {
+	simulateStage(t, "50", func(f stageFixture) {
+		devices := f.joinMessageDevices(deviceOptions{id: "chair", user: creatorName}, deviceOptions{id: "ann"}, deviceOptions{id: "heckler", server: serverB})
+		chair, ann, heckler := devices[0], devices[1], devices[2]
+
+		// The message is sealed before the silence, and reaches a server after it, like one of a modified client.
+		f.Network.SetConditions("heckler", f.Servers[serverB].Nodes[0].Name, memnet.Conditions{Latency: time.Second})
+		var sending sync.WaitGroup
+		sending.Go(func() {
+			heckler.requireStatuses("early", statusesByDevice{"ann": client.MessageUnconfirmed}, ann.GetMembershipID())
+		})
+		time.Sleep(1500 * time.Millisecond)
+		f.requireNoError(f.setSilenced(f.chair, heckler.client.GetUserID(), true))
+		sending.Wait()
+
+		_, err := heckler.SendMessage(f.Context(), []byte("refused"), ann.GetMembershipID())
+		if refusal, isRefusal := errors.AsType[*client.ServerError](err); !isRefusal || refusal.Code != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+			f.Errorf("a message to a member has the error %v, expected FORBIDDEN", err)
+		}
+		heckler.requireStatuses("appeal", statusesByDevice{"chair": client.MessageDelivered})
+		heckler.requireStatuses("named", statusesByDevice{"chair": client.MessageDelivered}, chair.GetMembershipID())
+		ann.requireStatuses("note", statusesByDevice{"heckler": client.MessageDelivered}, heckler.GetMembershipID())
+		f.requireNoError(f.setSilenced(f.chair, heckler.client.GetUserID(), false))
+		heckler.requireStatuses("lifted", statusesByDevice{"ann": client.MessageDelivered}, ann.GetMembershipID())
+		ann.requireTexts("heckler lifted false")
+	})
+}
+
 // maxOpenDeliveryCount is that of MessageDelivery in device.proto.
 const maxOpenDeliveryCount = 2
 

@@ -358,6 +358,44 @@ func TestRingStopsOnAllDevices(t *testing.T) {
 	}
 }
 
+func TestRingEndsWithTheCallAndWithItsCallersRight(t *testing.T) {
+	t.Parallel()
+	for name, revokeRing := range map[string]func(f *fixture, chair, clerk *listUser) (any, error){
+		"end of the call": func(f *fixture, chair, _ *listUser) (any, error) {
+			return chair.Rooms.EndCall(f.Context(), &pb.EndCallRequest{RoomId: f.roomID})
+		},
+		"ban": func(f *fixture, chair, clerk *listUser) (any, error) {
+			return chair.Rooms.BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: clerk.userID})
+		},
+		"demotion": func(f *fixture, chair, clerk *listUser) (any, error) {
+			return chair.Rooms.SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: clerk.userID})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateInvites(t, func(f *fixture, chair *listUser) {
+				clerk, ann := f.newListUser(serverB, "clerk"), f.newListUser(serverC, "ann")
+				chair.addMember(f.roomID, clerk)
+				invitation := chair.inviteUser(f.roomID, "Budget", ann)
+				_, err := chair.Rooms.EndCall(f.Context(), &pb.EndCallRequest{RoomId: f.roomID})
+				f.requireNoError(err)
+				time.Sleep(time.Second)
+				ringing := clerk.startRing(invitation, ann, 2*time.Minute)
+				ann.awaitList(ringing)
+
+				// Neither an earlier end, which a restart reads again, nor the removal of one user stops it.
+				f.restartLeader(serverB)
+				_, err = chair.Rooms.RemoveFromCall(f.Context(), &pb.RemoveFromCallRequest{RoomId: f.roomID, UserId: clerk.userID})
+				f.requireNoError(err)
+				f.requireThroughout(limits.ConvergenceTimeout, ann.verifyList(ringing))
+
+				_, err = revokeRing(f, chair, clerk)
+				f.requireNoError(err)
+				ann.awaitList(invitation)
+			})
+		})
+	}
+}
+
 func TestRingEndsOnTimeWhateverTheClocksAndLinks(t *testing.T) {
 	simulateInvites(t, func(f *fixture, chair *listUser) {
 		f.requireNoError(f.Servers[serverC].SetClockOffset(-10 * time.Minute))

@@ -26,11 +26,14 @@ const (
 
 type ringTarget struct{ userID, roomID string }
 
+type ringSource struct{ announcer, roomID string }
+
 type ringPair struct{ callerID, userID string }
 
 // rings indexes the stored rings, so that a join finds its own without a read.
 type rings struct {
 	endsByTarget map[ringTarget]map[store.NoticeKey]elapsed.Time
+	keysBySource map[ringSource]map[store.NoticeKey]struct{}
 	allowances   map[ringPair]clock.Allowance
 	// closedRingEnds has, by ID, when each tombstone of a ring is deleted. It is zero until the next expireRings.
 	closedRingEnds map[string]clock.Time
@@ -39,7 +42,10 @@ type rings struct {
 }
 
 func (t *Table) loadRings() error {
-	t.rings = rings{endsByTarget: map[ringTarget]map[store.NoticeKey]elapsed.Time{}, allowances: map[ringPair]clock.Allowance{}, closedRingEnds: map[string]clock.Time{}}
+	t.rings = rings{
+		endsByTarget: map[ringTarget]map[store.NoticeKey]elapsed.Time{}, keysBySource: map[ringSource]map[store.NoticeKey]struct{}{},
+		allowances: map[ringPair]clock.Allowance{}, closedRingEnds: map[string]clock.Time{},
+	}
 	closedIDs, err := t.rows.ListClosedRings()
 	if err != nil {
 		return err
@@ -62,10 +68,19 @@ func (r *rings) indexRing(key store.NoticeKey, previous, next *pb.Notice) {
 			r.endsByTarget[target] = map[store.NoticeKey]elapsed.Time{}
 		}
 		r.endsByTarget[target][key] = elapsed.Time(next.EndElapsedUs)
+		source := ringSource{key.Announcer, next.RoomId}
+		if r.keysBySource[source] == nil {
+			r.keysBySource[source] = map[store.NoticeKey]struct{}{}
+		}
+		r.keysBySource[source][key] = struct{}{}
 	} else if previous.GetIsRing() {
 		target := ringTarget{previous.UserId, previous.RoomId}
 		if delete(r.endsByTarget[target], key); len(r.endsByTarget[target]) == 0 {
 			delete(r.endsByTarget, target)
+		}
+		source := ringSource{key.Announcer, previous.RoomId}
+		if delete(r.keysBySource[source], key); len(r.keysBySource[source]) == 0 {
+			delete(r.keysBySource, source)
 		}
 	}
 }
@@ -95,6 +110,15 @@ func (t *Table) Ring(ring *pb.Notice, duration time.Duration) (settled <-chan st
 		return t.options.Pipeline.GetReleased()
 	}
 	return t.ensurePeer(key.UserServer).addWaiter()
+}
+
+// CancelRings deletes this server's rings in a room whose callers isSelected accepts.
+func (t *Table) CancelRings(roomID string, isSelected func(callerID string) bool) {
+	for key := range t.keysBySource[ringSource{t.options.ServerName, roomID}] {
+		if ring := t.findNotice(key); ring != nil && isSelected(ring.SenderId) {
+			t.setNotice(key, nil)
+		}
+	}
 }
 
 // StopRings closes the rings of a user in a room.

@@ -184,6 +184,8 @@ func (a *Admissions) CheckLink(link *pb.GuestLinkRecord) error {
 		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_REVOKED, "guest link %s of room %s was revoked", link.LinkId, r.ID)
 	case a.HasLinkLostAuthority(link):
 		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_REVOKED, "the creator of guest link %s has ceased to be a moderator of room %s", link.LinkId, r.ID)
+	case r.table.Accounts.IsDenied(link.CreatorId, ""): // Nobody else may be able to revoke the link.
+		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_LINK_REVOKED, "the creator of guest link %s of room %s is suspended", link.LinkId, r.ID)
 	case !gate.KnockWhenLocked && !gate.IsPassedBy(link.LockId):
 		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_NOT_INVITED, "room %s was locked after guest link %s was created", r.ID, link.LinkId)
 	}

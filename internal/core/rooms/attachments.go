@@ -42,6 +42,9 @@ func (l *attachmentLog) observeAttached(r *Room, ids []event.ID) {
 		if userID := roomgraph.FindRevokedInvitee(r.GetState(), id); userID != "" { // It has changed no state.
 			l.table.Notices.ObserveMember(r.GetState(), userID)
 		}
+		if roomgraph.IsCurrentCallEnd(r.GetState(), id) {
+			l.table.Notices.CancelRings(r.ID, func(string) bool { return true })
+		}
 	}
 }
 

@@ -58,7 +58,9 @@ func (l *Listings) WriteListing(r *Room) {
 // observeChanges follows changes of the resolved state of r.
 func (l *Listings) observeChanges(r *Room, changes []roomgraph.Change, mayHaveNewListing bool) {
 	const invite, join = pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	mayRevokeRings := false
 	for _, change := range changes {
+		mayRevokeRings = mayRevokeRings || change.Type != roomgraph.TypeMember || change.Current != join && change.Current != invite
 		if change.Type == roomgraph.TypePowerLevels || change.Current == invite {
 			r.Attendees.hasJoinedModerators = false
 		}
@@ -73,6 +75,9 @@ func (l *Listings) observeChanges(r *Room, changes []roomgraph.Change, mayHaveNe
 		if (change.Previous == join) != (change.Current == join) && event.GetServerName(change.UserID) == l.table.ServerName {
 			l.NotifyUser(change.UserID, r.Hash)
 		}
+	}
+	if mayRevokeRings {
+		l.table.Notices.CancelRings(r.ID, func(callerID string) bool { return !r.IsInRoom(callerID) || !r.GetSettings().HasInviteLevel(callerID) })
 	}
 	if mayHaveNewListing {
 		l.WriteListing(r)
