@@ -19,7 +19,7 @@ import (
 
 const (
 	minRequestRetryDelay, maxRequestRetryDelay = 250 * time.Millisecond, 4 * time.Second
-	// knockTimeout is between the server's wait and the knock's lease. It replaces the probes of other requests.
+	// knockTimeout is between the server's wait and the knock's lease.
 	knockTimeout = 15 * time.Second
 	// withdrawalTimeout bounds the withdrawal of a knock, whose lease ends it otherwise.
 	withdrawalTimeout = time.Second

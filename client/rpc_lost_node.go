@@ -20,6 +20,8 @@ const (
 	raceStep = 500 * time.Millisecond
 	// maxRivalProbeCount bounds the handshakes that one request adds. A load balancer may select the lost node once.
 	maxRivalProbeCount = 3
+	// knockProbeInterval gives a knock's wait of 10 s one probe, since a whole waiting room sends them. P8 allows no longer interval.
+	knockProbeInterval = 6 * time.Second
 )
 
 var errLostNode = errors.New("the node answers neither the request nor /healthz, whereas another connection answers")
@@ -36,15 +38,20 @@ func sendProbe(ctx context.Context, pool *http.Transport, serverURL string) (sta
 	return response.StatusCode, response.Body.Close()
 }
 
-// sendUntilNodeLoss is RoundTrip. Unless request is an upload or a knock, it calls cancel, that of its context, with errLostNode if awaitNodeLoss finds one.
+// sendUntilNodeLoss is RoundTrip. Unless request is an upload, or a knock at the only URL, it calls cancel, that of its context, with errLostNode if awaitNodeLoss finds one.
 // It calls handleHealthy, possibly after its return, whenever the node has answered a probe.
 func (a *authorizedClient) sendUntilNodeLoss(pool *http.Transport, request *http.Request, serverURL string, cancel context.CancelCauseFunc, handleHealthy func()) (*http.Response, error) {
 	raceContext, endRace := context.WithCancel(context.Background())
 	defer endRace()
 	startRace := sync.OnceFunc(func() {
-		// A whole waiting room would probe its server every second. A knock has a timeout instead.
-		isKnock := strings.HasSuffix(request.URL.Path, rollcallv1connect.GuestServiceWatchAdmissionProcedure)
-		if getUploadDuration(request) == 0 && !isKnock && a.awaitNodeLoss(raceContext, pool, serverURL, handleHealthy) {
+		firstDelay, interval := raceStep, 2*raceStep
+		if strings.HasSuffix(request.URL.Path, rollcallv1connect.GuestServiceWatchAdmissionProcedure) {
+			if len(a.addresses.ListURLs()) == 1 { // The rival probes would add a waiting room's handshakes to an overloaded server.
+				return
+			}
+			firstDelay, interval = knockProbeInterval, knockProbeInterval
+		}
+		if getUploadDuration(request) == 0 && a.awaitNodeLoss(raceContext, pool, serverURL, firstDelay, interval, handleHealthy) {
 			cancel(errLostNode)
 		}
 	})
@@ -54,8 +61,8 @@ func (a *authorizedClient) sendUntilNodeLoss(pool *http.Transport, request *http
 // awaitNodeLoss runs beside a request that has a connection of pool and no response. It returns true once a new connection has
 // overtaken a probe of serverURL, which neither a slow link nor a slow request explains, and false when ctx ends. Later
 // requests then use that connection.
-func (a *authorizedClient) awaitNodeLoss(ctx context.Context, pool *http.Transport, serverURL string, handleHealthy func()) bool {
-	for delay := raceStep; (clock.System{}).Sleep(ctx, delay) == nil; delay = 2 * raceStep {
+func (a *authorizedClient) awaitNodeLoss(ctx context.Context, pool *http.Transport, serverURL string, firstDelay, interval time.Duration, handleHealthy func()) bool {
+	for delay := firstDelay; (clock.System{}).Sleep(ctx, delay) == nil; delay = interval {
 		unanswered, markAnswered := context.WithCancel(ctx)
 		go func() {
 			defer markAnswered()

@@ -114,11 +114,10 @@ async function sendRequest(urls: ServerUrls, path: string, init: RequestInit): P
   }
   const failoverTimer = setTimeout(avoidUrl, failoverTimeoutMs);
   try {
-    // A whole waiting room would probe its server every second. A knock has a timeout instead.
-    const needsNodeWatch = getUploadDurationMs(init) === 0 && !path.endsWith("/WatchAdmission");
-    const watchNode: NodeWatch | undefined = needsNodeWatch
-      ? (onLoss) => watchForNodeLoss(urls, serverUrl, onLoss)
-      : undefined;
+    const watchNode: NodeWatch | undefined =
+      getUploadDurationMs(init) === 0
+        ? (onLoss) => watchForNodeLoss(urls, serverUrl, path.endsWith("/WatchAdmission"), onLoss)
+        : undefined;
     const pooledInit = { ...init, credentials: selectPool(serverUrl) };
     const response = await fetchUntilSilent(serverUrl + path, pooledInit, avoidUrl, detectSilence, watchNode);
     if (unavailableStatuses.includes(response.status) && !response.headers.has(staleHeader)) avoidUrl();

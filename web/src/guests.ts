@@ -10,7 +10,7 @@ import { createServices, type ServerOptions, type Services } from "./services.js
 
 const minRetryDelayMs = 250;
 const maxRetryDelayMs = 4_000;
-/** Between the server's wait and the knock's lease. It replaces the probes of other requests. */
+/** Between the server's wait and the knock's lease. */
 const knockTimeoutMs = 15_000;
 
 /** The parts of a guest link's URL. */

@@ -8,6 +8,8 @@ import type { ServerUrls } from "./server-urls.js";
 const raceStepMs = 500;
 /** Bounds the handshakes that one request adds. */
 const maxRivalProbeCount = 3;
+/** Gives a knock's wait of 10 s one probe, since a whole waiting room sends them. P8 allows no longer interval. */
+const knockProbeIntervalMs = 6_000;
 /** By then a browser has closed a connection that does not answer its ping. */
 const anonymousPoolDurationMs = 30_000;
 
@@ -33,13 +35,16 @@ export const isLostNodeError = (error: unknown): boolean =>
 export function watchForNodeLoss(
   urls: ServerUrls,
   serverUrl: string,
+  isKnock: boolean,
   onLoss: (error: ConnectError) => void,
 ): () => void {
+  // The rival probes would add a waiting room's handshakes to an overloaded server.
+  if (isKnock && urls.count === 1) return () => undefined;
   const ownPool = selectPool(serverUrl);
   const rivalUrls = urls.listOthers(serverUrl);
   const rivalPool = ownPool === "omit" ? "same-origin" : "omit";
   let race = new AbortController();
-  let timer = setTimeout(startRace, raceStepMs);
+  let timer = setTimeout(startRace, isKnock ? knockProbeIntervalMs : raceStepMs);
   const stop = () => {
     race.abort();
     clearTimeout(timer);
@@ -52,7 +57,7 @@ export function watchForNodeLoss(
     const handleOwnAnswer = () => {
       if (signal.aborted) return;
       stop();
-      timer = setTimeout(startRace, 2 * raceStepMs);
+      timer = setTimeout(startRace, isKnock ? knockProbeIntervalMs : 2 * raceStepMs);
     };
     let hasRivalAnswer = false;
     const probeRival = (count: number) => {

@@ -177,6 +177,21 @@ func TestGuestLinkEnds(t *testing.T) {
 	})
 }
 
+func TestLinkAdmitsNobodyWhileItsCreatorIsSuspended(t *testing.T) {
+	simulateGuests(t, func(f guestFixture) {
+		link := f.createChairLink()
+		f.changeSetting("guest_rule", "direct")
+		inside := f.redeem(link, "inside").startDevice().waitJoined()
+		f.suspendUser(creatorName)
+		_, err := f.tryRedeem(link, "refused")
+		f.requireDenial(err, pb.DenialCause_DENIAL_CAUSE_LINK_REVOKED)
+		_, err = f.newOperatorClient(serverA).SetAccess(f.Context(), &pb.SetAccessRequest{UserId: f.formatUserID(serverA, creatorName)})
+		f.requireNoError(err)
+		late := f.redeem(link, "late").startDevice().waitJoined()
+		f.waitUntil(2*time.Second, f.verifyCall(inside, late))
+	})
+}
+
 func TestOnlyModeratorsOfVersion4UseTheWaitingRoom(t *testing.T) {
 	simulateGuests(t, func(f guestFixture) {
 		link := f.createChairLink()
@@ -265,6 +280,31 @@ func TestKnocksAndAdmissionsSurviveAFailover(t *testing.T) {
 		}
 		f.waitUntil(2*time.Second, verifyDevices(members...))
 	})
+}
+
+// P8. The pause begins before or after the one probe of a knock's wait.
+func TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime(t *testing.T) {
+	t.Parallel()
+	for _, pauseDelay := range []time.Duration{0, 6500 * time.Millisecond} {
+		t.Run(pauseDelay.String(), func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				guests := newGuestFixture(f.fixture)
+				guest := guests.redeem(guests.createChairLink(), "guest")
+				guest.services = f.newNodeServices(1, f.issueToken(serverA, guest.user))
+				guest.knock()
+				f.waitUntil(time.Second, guests.verifyKnocks(guests.chair, "guest"))
+				time.Sleep(pauseDelay)
+				f.requireNoError(f.nodes[1].Pause())
+				defer f.nodes[1].host.Resume()
+				guests.admit(guests.chair, guest)
+				admittedAt := time.Now()
+				f.requireNoError(guest.waitForAnswer(time.Minute))
+				if delay := time.Since(admittedAt); delay > limits.ConvergenceTimeout {
+					f.Errorf("the knocker learnt of its admission after %v", delay)
+				}
+			})
+		})
+	}
 }
 
 func TestModerationVoidsAnAdmission(t *testing.T) {

@@ -168,27 +168,6 @@ func TestPauseOfAFollowerEndsNoCallWhoseTokenHasExpired(t *testing.T) {
 	})
 }
 
-// P8.
-func TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime(t *testing.T) {
-	simulateNodes(t, func(f *nodeFixture) {
-		guests := newGuestFixture(f.fixture)
-		guest := guests.redeem(guests.createChairLink(), "guest")
-		guest.services = f.newNodeServices(1, f.issueToken(serverA, guest.user))
-		guest.knock()
-		f.waitUntil(time.Second, guests.verifyKnocks(guests.chair, "guest"))
-		if !*omitsTrigger {
-			f.requireNoError(f.nodes[1].Pause())
-			defer f.nodes[1].host.Resume()
-		}
-		guests.admit(guests.chair, guest)
-		admittedAt := time.Now()
-		f.requireNoError(guest.waitForAnswer(time.Minute))
-		if delay := time.Since(admittedAt); delay > limits.ConvergenceTimeout {
-			f.Errorf("the knocker learnt of its admission after %v", delay)
-		}
-	})
-}
-
 // P3: server C misses the leave, and both servers that have it reboot onto snapshots.
 func TestServerThatLostALeaveWithItsHomeServerListsNoLeaver(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {

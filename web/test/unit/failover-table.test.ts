@@ -101,6 +101,16 @@ for (const row of rows) {
 }
 
 describe("RPCs", { concurrency: true }, () => {
+  test("a knock leaves a hung node before its own timeout", async (context) => {
+    const serverUrl = await startNode(context, createFaultyHandler("hangs"));
+    const fallbackUrl = await startNode(context, (_, response) =>
+      response.writeHead(200, { "Content-Type": "application/proto" }).end(Uint8Array.of(8, 1)),
+    );
+    const { guests } = createServices({ serverUrl, fallbackUrls: [fallbackUrl], token: "token" });
+    // That is the timeout of waitForAdmission.
+    assert.equal((await guests.watchAdmission({}, { timeoutMs: 15_000 })).isAdmitted, true);
+  });
+
   for (const { fault, timeoutMs } of rows) {
     for (const operation of ["request", "stream"] as const) {
       const timeout = timeoutMs[operation] + schedulingMarginMs;
