@@ -1,9 +1,11 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -71,4 +73,29 @@ func TestAnotherModuleRunsExampleFromGitURL(t *testing.T) {
 		"SSL_CERT_FILE=" + federation.CAFile,
 	}, "./application")
 	requireSuccess(t, checkContains(output, `phone decrypted "hello"`))
+
+	t.Log("The guide's snippet joins, encrypts and leaves.")
+	requireSuccess(t, os.WriteFile(filepath.Join(application, "main.go"), []byte(wrapGuideSnippet(t, home.URL)), 0o644))
+	runTool(t, application, environment, "go", "build", "-o", "application")
+	runTool(t, application, []string{"SSL_CERT_FILE=" + federation.CAFile}, "./application", newServerShell(t, home).runCommand("token", "developer"), roomID)
+}
+
+// wrapGuideSnippet returns a program that runs the guide's Go code, and fails at each error but that of Decrypt, which gets no frame.
+func wrapGuideSnippet(t *testing.T, serverURL string) string {
+	snippets := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(readFile(t, "../docs/developer-guide.md"), -1)
+	if len(snippets) != 1 {
+		t.Fatalf("the guide has %d Go snippets, expected 1", len(snippets))
+	}
+	body := strings.Replace(snippets[0][1], "https://north.example:8443", serverURL, 1)
+	body = regexp.MustCompile(`(?m)^(\}\)|call, err .*|frame, err .*|_, err .*)$`).ReplaceAllString(body, "$1\nif err != nil { panic(err) }")
+	return fmt.Sprintf(`package main
+
+import ("context"; "os"; %q)
+
+func main() {
+	ctx, token, roomID, media, otherFrame := context.Background(), os.Args[1], os.Args[2], []byte("hello"), client.Frame{}
+	%s
+	if len(frame.Data) == 0 { panic("the frame is empty") }
+}
+`, modulePath+"/client", body)
 }

@@ -12,11 +12,21 @@ import type { Page } from "playwright-core";
 import { launchBrowser, saveScreenshot } from "../support/browser.js";
 import { repositoryRoot, runCommand } from "../support/cluster.js";
 import { loopbackMediaArguments } from "../support/livekit.js";
+import { findSnippet } from "../support/manual.js";
 import { serveBundle, type Site } from "../support/site.js";
 import { waitUntil } from "../support/wait.js";
 
 const packageDirectory = join(repositoryRoot, "web");
 const exampleDirectory = join(packageDirectory, "examples/livekit");
+
+/** Returns a script that runs the guide's snippet, and lists the tracks that it shows. */
+function formatSnippetPage(): string {
+  return `import { Client } from "@rollcall/client";
+    const { serverUrl, token, roomId } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+    const client = new Client({ serverUrl, token, deviceId: "snippet" });
+    const show = (element, member) => document.body.append(element, \`\${element.localName} of \${member?.userId} \`);
+    ${findSnippet("ts", "attachLiveKit")}`;
+}
 
 /** Installs the packed SDK in `cwd`, and serves the example from there. */
 async function servePackedExample(cwd: string): Promise<Site> {
@@ -29,10 +39,12 @@ async function servePackedExample(cwd: string): Promise<Site> {
   const packages = [`./${stdout.trim()}`, `livekit-client@${version}`];
   await runCommand("npm", ["install", "--no-audit", "--ignore-scripts", "--prefer-offline", ...packages], { cwd });
   await copyFile(join(exampleDirectory, "main.js"), join(cwd, "main.js"));
+  await writeFile(join(cwd, "snippet.js"), formatSnippetPage());
   const workerNames = ["key-worker", "livekit-worker", "timer-worker", "transform-worker"];
   const site = await serveBundle({
     entryPoints: [
       { in: join(cwd, "main.js"), out: "main" },
+      { in: join(cwd, "snippet.js"), out: "snippet" },
       ...workerNames.map((name) => ({ in: join(cwd, `node_modules/@rollcall/client/dist/${name}.js`), out: name })),
     ],
   });
@@ -71,8 +83,10 @@ test("the example has under 30 lines, and runs from one command and from the pac
   context.after(() => site.close());
 
   const problems: string[] = [];
-  const openLink = async (link: string) => {
+  const openLink = async (link: string, script?: string) => {
     const page = await browser.newPage({ permissions: ["camera", "microphone"] });
+    if (script)
+      await page.route("**/main.js", (route) => route.fulfill({ contentType: "text/javascript", body: script }));
     page.on("pageerror", (error) => problems.push(String(error.stack)));
     await page.goto(link);
     return page;
@@ -83,5 +97,11 @@ test("the example has under 30 lines, and runs from one command and from the pac
   await bob.getByRole("button", { name: "Hang up" }).click();
   await bob.locator("output", { hasText: "ended" }).waitFor();
   await waitUntil("no track of bob", 30_000, async () => (await alice.locator("figure").count()) === 1);
+
+  // The guide's snippet turns on the camera and the microphone, and shows the others.
+  const reader = await openLink(site.url + bobLink.hash, site.files.get("snippet.js"));
+  await waitForVideo(alice, "@bob:");
+  await alice.locator("figure", { hasText: "@bob:" }).locator("audio").waitFor({ state: "attached" });
+  for (const kind of ["audio", "video"]) await reader.getByText(`${kind} of @alice:`).waitFor();
   assert.deepEqual(problems, []);
 });
