@@ -1,6 +1,6 @@
 # The bugs that were known in release 0.4
 
-A model collected these 111 from the manual, the package READMEs and the journal. 22 are fixed, 54 are open with an expected-failure test, 33 are open without one,
+A model collected these 111 from the manual, the package READMEs and the journal. 23 are fixed, 53 are open with an expected-failure test, 33 are open without one,
 and 2 are [impossible to fix](../../docs/known-issues.md). A state links to the bug's file, its test, or its record. A bug that is partly fixed counts as open, unless it remains only beside release 0.4. Those without a test were not tried again.
 Later finds are in the [areas](../README.md#bugs), and the open ones in the [README](../../README.md#known-issues).
 
@@ -109,8 +109,8 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K101 | A late retry hint after a burst | [Open, with a test](../../test/known-issues/late-retry-hint-after-a-burst) | |
 | K102 | A rising round trip gives `is_mirrored` false | [Fixed](recovery/receipt-gives-up-on-an-answering-mirror.md) | `TestReceiptWaitsForAMirrorThatKeepsAcknowledging` |
 | K103 | A first join among 15,000 past members takes 10 s | [Open, with a test](../../test/known-issues/first-join-fetches-past-members) | [Shortened](federation/first-join-after-many-members.md) |
-| K104 | A load balancer keeps requests on a hung node | [Open, no test](../decisions/interfaces/pages-in-outages.md) | |
-| K105 | A paused node delays an admission | [Open, with a test](../../test/known-issues/paused-node-delays-an-admission) | |
+| K104 | A load balancer keeps requests on a hung node | [Open, no test](../decisions/failures/node-loss-detection.md) | Fixed for requests over HTTP/2, which `load-balancer.test.ts` tests |
+| K105 | A paused node delays an admission | [Fixed](sdks/paused-node-delays-an-admission.md) | `TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime`. Behind one URL it is part of K104 |
 | K106 | Reconnections that no fault explains | [Open, no test](overload/unplanned-reconnections.md) | |
 | K107 | Late keys on starved machines | [Open, no test](../decisions/failures/cpu-reserve.md) | Not traced |
 | K108 | An erasure among a million stays is slow | [Open, no test](../decisions/roster/erasure-by-index.md) | |

@@ -1,6 +1,7 @@
 # Bugs: the web pages
 
-- [Open faults of the pages and the manual](open-page-and-manual-faults.md)
+- [Faults of the pages in a first meeting](page-faults-of-a-first-meeting.md)
+- [Faults of the manual](manual-faults.md)
 - [In Firefox, a tab that left the page and went back forgot its write epoch](back-button-forgets-write-epoch.md)
 - [A page from the back-forward cache forgets a later page's write epoch](cached-page-forgets-write-epoch.md)
 - [A duplicated tab's delayed join undid the end of the call](copied-tab-joins-an-ended-call.md)

@@ -59,6 +59,7 @@
 - [One silent recipient made messages to the others fail](repetitions-use-up-the-message-rate.md)
 - [With a summary, a new speaker's frames were lost](summary-loses-a-speakers-frames.md)
 - [A redial of a hung LiveKit gateway blocked the device's resume](livekit-redial-blocks-the-resume.md)
+- [A knocker on a paused node learnt of its admission late](paused-node-delays-an-admission.md)
 - [The page's waiting room stayed on a lost node](waiting-room-stays-on-a-lost-node.md)
 - [With LiveKit, an unmute opened another camera or microphone](livekit-unmute-changes-the-source.md)
 - [With LiveKit, a screen or the application's own track was sent after it was turned off](livekit-own-tracks-outlive-a-mute.md)

@@ -8,6 +8,8 @@
 
 **Fix.** They get every URL that the `Client` knows. The test then showed that the guest had no media, because the page loaded its media worker only after the admission, from the lost node. It now does so at its start.
 
-**What remains.** By reading, such a guest has no media in a room with LiveKit, whose code the page loads only once it knows the room's SFU. It must open the link at another node.
+In a room with LiveKit, the guest still had no media, because the page loaded that code only once it knew the room's SFU. On a server of several nodes, it now loads it while it waits.
 
-**Test.** "the waiting room and its guest move to another" in `web/test/pages/nodes.test.ts`.
+**Cost.** Such a guest downloads LiveKit's client even if the room has no gateway.
+
+**Test.** "the waiting room and its guest move to another" in `web/test/pages/nodes.test.ts`, and "a guest whose node is lost" in `web/test/browser/hall-livekit.test.ts`.

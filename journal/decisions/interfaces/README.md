@@ -24,5 +24,6 @@
 | [support](support.md) | Seeing why a call fails, and the operator's removals |
 | [town-hall-page](town-hall-page.md) | The call page for a town hall |
 | [end-of-release-0.3](end-of-release-0.3.md) | Servers, nodes and SDKs of release 0.3 are refused |
+| [page-corrections](page-corrections.md) | Silenced messages, the end of a ring, and what a reload loses |
 | [closed-notices](closed-notices.md) | Tombstones and withdrawals of invitations and rings |
 | [shares](shares.md) | No account, with its guests, uses up a shared limit |

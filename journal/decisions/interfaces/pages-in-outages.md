@@ -29,4 +29,4 @@ call itself moved in time, because each WebSocket is a new connection. Requests 
 | `option independent-streams` with a short `timeout server` | It would also end a slow request on a healthy node. |
 | Alternating `credentials` in `fetch`, which selects another connection | It works only on the page's own origin, and drops the cookies that a proxy may need. |
 
-None was built. With `nodes.device_url`, requests move to another node's URL after 3 s. The test allows the browser 60 s for requests after a pause, and 10 s after a crash.
+None was built then, and the test allowed 60 s for requests after a pause. The third was [built later](../failures/node-loss-detection.md#dials-and-requests), and the test now allows 10 s.

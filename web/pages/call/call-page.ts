@@ -9,9 +9,13 @@ import { AdmissionWait } from "./entry/admission.js";
 import { type CallLink, formatCallLink } from "./entry/call-link.js";
 import { loadOrCreateDevice } from "./entry/device.js";
 import { forgetGuest, recordGuestJoin } from "./entry/guest.js";
+import { nameInput, setName } from "./entry/name-input.js";
+import { openCallLink } from "./entry/navigation.js";
 import { describePreview } from "./entry/preview.js";
 import { type RejoinState, saveInterruptedCall, takeInterruptedCall } from "./entry/reload.js";
-import { describeDenial, describeLinkFailure } from "./failures.js";
+import { trackReloadLosses } from "./entry/reload-losses.js";
+import { describeDenial, describeLinkFailure, isKick } from "./failures.js";
+import { preloadSfu } from "./media/call-media.js";
 import { MediaConnection } from "./media/forwarder.js";
 import { DepartedUsers } from "./members/departed-users.js";
 import { PinStore } from "./members/pins.js";
@@ -33,7 +37,6 @@ const unloadTimeoutMs = 2_000;
 const silenceFrameInterval = 1_000_000;
 
 const clock = new SystemClock();
-const nameInput = getElement("display-name", HTMLInputElement);
 const messageInput = getElement("message", HTMLInputElement);
 let view: CallView | undefined;
 /** True unless the lobby has said that the user may send. A sender gets the whole roster in any case. */
@@ -51,17 +54,17 @@ export interface CallPageOptions {
 export async function startCallPage(link: CallLink, { fixedName, joinsAtOnce }: CallPageOptions): Promise<void> {
   persistDraft(link, messageInput);
   const context = await createContext(link);
+  trackReloadLosses(context);
   bindControls(context);
+  bindHomeLinks(context);
   bindModeratorTools(context);
   bindPanelTabs();
   bindLifecycle(context);
   sendSilenceFrames();
   setInterval(() => renderPage(context), renderIntervalMs);
 
-  nameInput.value = fixedName || (sessionStorage.getItem("name") ?? localStorage.getItem("name") ?? "");
+  setName(fixedName || (sessionStorage.getItem("name") ?? localStorage.getItem("name") ?? ""));
   nameInput.readOnly = fixedName !== "";
-  getElement("show-home", HTMLAnchorElement).href = formatCallLink({ ...link, roomId: "" });
-  setVisible("show-home", !link.guestSecret);
   const interrupted = takeInterruptedCall(link);
   context.isMutedByUser = interrupted?.isMuted ?? link.isListener;
   if (joinsAtOnce || interrupted?.rejoinState || interrupted?.resumesWait) {
@@ -108,8 +111,9 @@ async function createContext(link: CallLink): Promise<PageContext> {
   };
 }
 
-function renderPage({ room }: PageContext): void {
+function renderPage({ client, room, admission }: PageContext): void {
   room.render();
+  preloadSfu(client, room, admission.status !== undefined);
   renderModeratorTools(room);
   view?.render();
 }
@@ -170,6 +174,7 @@ function bindControls(context: PageContext): void {
     const { call, controls } = view;
     context.messages.scrollToEnd();
     pendingSends = Promise.all([pendingSends, submitMessage(call, context, (text) => controls.sendFrame(text))]);
+    view.render();
   });
   // Enter submits nothing while the Send button is disabled, so these render at once.
   getElement("recipient", HTMLElement).addEventListener("change", () => view?.render());
@@ -177,7 +182,13 @@ function bindControls(context: PageContext): void {
     view?.controls.setMuted(!context.isMutedByUser);
     view?.render();
   });
-  addClickListener("rejoin", () => joinCall(context));
+  addClickListener("rejoin", () => {
+    if (context.link.guestSecret && isKick(view?.call.getState().error)) {
+      // A kick ends a guest's token for good, but it is no ban: the link gives a new guest, who knocks.
+      forgetGuest(context.link);
+      location.reload();
+    } else joinCall(context);
+  });
   addClickListener("stop-waiting", () => context.admission.stop());
   bindAction("microphone", ({ controls }) => controls.toggleCapture("microphone"));
   bindAction("camera", ({ controls }) => controls.toggleCapture("camera"));
@@ -200,6 +211,20 @@ function bindControls(context: PageContext): void {
     await view?.members.renderSafetyCode();
     getElement("safety-dialog", HTMLDialogElement).showModal();
   });
+}
+
+function bindHomeLinks({ link, client }: PageContext): void {
+  const homeLink = { ...link, roomId: "" };
+  for (const id of ["show-home", "return-home"]) {
+    setVisible(id, !link.guestSecret);
+    const anchor = getElement(id, HTMLAnchorElement);
+    anchor.href = formatCallLink(homeLink);
+    anchor.onclick = (event) => {
+      if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+      event.preventDefault();
+      void openCallLink(homeLink, client);
+    };
+  }
 }
 
 function bindLifecycle(context: PageContext): void {

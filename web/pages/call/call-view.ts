@@ -1,22 +1,25 @@
 import { type Call, type Frame, LeaveReason, type Member } from "@rollcall/client";
-import { getElement, setBadge, setText, setVisible } from "../dom.js";
+import { createElement, getElement, setBadge, setText, setVisible } from "../dom.js";
 import type { PageContext } from "./context.js";
 import { CallMedia } from "./media/call-media.js";
 import { isVoiceFrame } from "./media/forwarder-voice.js";
 import { FrameReceiver } from "./media/receiver.js";
+import { findDevice } from "./members/find-device.js";
 import { MembersPanel } from "./members/members-panel.js";
 import { createKindTag, getDisplayName } from "./members/names.js";
 import { renderComposer, selectRecipient } from "./messages/composer.js";
 import type { Author } from "./messages/message-log.js";
+import type { Room } from "./room.js";
 import { OwnControls } from "./stage/own-controls.js";
 import { StageView } from "./stage/stage-view.js";
 import { type CallStatus, describeCall, isOver } from "./status.js";
 import { showNotice } from "./ui/notice.js";
 import { isPanelOnScreen, renderPanel } from "./ui/panels.js";
 
-function describeAuthor(sender: Member | undefined): Author {
+function describeAuthor(sender: Member | undefined, room: Room): Author {
   if (!sender) return { name: "Unknown sender", userId: "no longer in the call" };
-  return { name: getDisplayName(sender), userId: sender.userId, tag: createKindTag(sender) };
+  const tags = [createKindTag(sender), createElement("small", "tag", room.describeRole(sender.userId))];
+  return { name: getDisplayName(sender), userId: sender.userId, tags };
 }
 
 /** Shows one call, from its join until the user joins again. */
@@ -31,10 +34,10 @@ export class CallView {
     readonly call: Call,
     private readonly context: PageContext,
   ) {
-    const { messages } = context;
+    const { messages, room } = context;
     this.#receiver = new FrameReceiver(call, (sender, text) =>
       messages.add({
-        author: describeAuthor(sender),
+        author: describeAuthor(sender, room),
         text: text ?? "A message arrived, but it did not decrypt.",
         isError: text === undefined,
       }),
@@ -43,14 +46,17 @@ export class CallView {
     this.media = new CallMedia(call, context.media, context.link.mediaUrl);
     this.controls = new OwnControls(call, this.media, context);
     this.#stage = new StageView(call, context.room);
-    call.on("message", ({ sender, data, isForModerators }) =>
-      messages.add({
-        author: describeAuthor(sender),
-        text: new TextDecoder().decode(data),
-        audience: isForModerators ? "To the moderators" : "Only to you",
-        reply: () => selectRecipient(sender),
-      }),
-    );
+    call.on("message", ({ sender, data, isForModerators }) => {
+      // A message's sender lacks the name that its user has typed.
+      void findDevice(call, sender).then((listed = sender) =>
+        messages.add({
+          author: describeAuthor(listed, room),
+          text: new TextDecoder().decode(data),
+          audience: isForModerators ? "To the moderators" : "Only to you",
+          reply: () => selectRecipient(listed, true),
+        }),
+      );
+    });
     let hasJoined = false;
     call.on("state", ({ phase }) => {
       hasJoined ||= phase === "joined";

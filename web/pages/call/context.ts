@@ -1,4 +1,4 @@
-import type { Client } from "@rollcall/client";
+import type { Client, MembershipId } from "@rollcall/client";
 import type { AdmissionWait } from "./entry/admission.js";
 import type { CallLink } from "./entry/call-link.js";
 import type { MediaConnection } from "./media/forwarder.js";
@@ -22,4 +22,6 @@ export interface PageContext {
   readonly waitingRoom: WaitingRoom;
   readonly handQueue: HandQueue;
   isMutedByUser: boolean;
+  /** The membership whose hand was last seen raised. */
+  handMembershipId?: MembershipId | undefined;
 }

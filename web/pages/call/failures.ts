@@ -44,9 +44,17 @@ function getErrorCode(error: unknown): ErrorCode {
   return ConnectError.from(error).findDetails(ErrorSchema)[0]?.code ?? ErrorCode.UNSPECIFIED;
 }
 
+function getDenial(error: unknown) {
+  return error instanceof RemovedError || error instanceof ServerError ? error.denial : undefined;
+}
+
+export function isKick(error: unknown): boolean {
+  return getDenial(error)?.cause === DenialCause.KICKED;
+}
+
 /** Says why the user was removed or may not join, if the server has given the cause. */
 export function describeDenial(error: unknown): Notice | undefined {
-  const denial = error instanceof RemovedError || error instanceof ServerError ? error.denial : undefined;
+  const denial = getDenial(error);
   if (!denial) return undefined;
   const moderator = denial.moderatorId ? `A moderator (${isolateText(denial.moderatorId)})` : "A moderator";
   const reason = denial.reason && ` Their reason: “${isolateText(denial.reason)}”.`;

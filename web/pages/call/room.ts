@@ -59,6 +59,10 @@ export class Room {
     return userId === this.state?.owner;
   }
 
+  describeRole(userId: string): "Owner" | "Moderator" | "" {
+    return this.isOwner(userId) ? "Owner" : this.isModerator(userId) ? "Moderator" : "";
+  }
+
   /** Returns whether this page's user may remove or ban another user. */
   canModerate(targetId: string): boolean {
     return this.isModerator() && (this.state?.ownLevel ?? 0) > getLevel(this.state, targetId);

@@ -51,3 +51,27 @@ test("a guest with the floor is heard and seen through LiveKit, which the page l
     [],
   );
 });
+
+test("a guest whose node is lost in the waiting room sees the chair through LiveKit", async (context) => {
+  const cluster = await Cluster.start({ serverCount: 1, nodeCount: 3 });
+  context.after(() => cluster.stop());
+  const browser = await launchBrowser([...loopbackMediaArguments, ...fakeDeviceArguments]);
+  context.after(() => browser.close());
+  const sfu = await LiveKitSfu.start(cluster);
+  context.after(() => sfu.stop());
+  const [server, visitors] = [cluster.getServer(0), new Visitors(cluster, browser)];
+  const lostNode = server.other_nodes?.[0];
+  assert.ok(lostNode);
+  const chair = await visitors.createHall("Budget hearing", sfu.url);
+  await pressVisible(chair, "Open the call");
+  const guest = await visitors.openLink((await shareGuestLink(chair)).replace(server.url, lostNode.url));
+  const workerStart = guest.waitForEvent("worker", (worker) => worker.url().endsWith("transform-worker.js"));
+  await guest.getByLabel("Your name").fill("Ana");
+  await pressVisible(guest, "Join");
+  await waitForStatus(guest, "Waiting", timeoutMs);
+  await workerStart;
+  process.kill(lostNode.pid, "SIGKILL");
+  await pressVisible(chair, "Admit");
+  await pressVisible(chair, "Camera");
+  await waitUntilSeen(guest, "Alice Moreau");
+});

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { createServices, JoinRule } from "@rollcall/client";
 import { joinCall, launchBrowser, pressButton, waitForStatus } from "../support/browser.js";
 import { Cluster } from "../support/cluster.js";
@@ -103,6 +104,20 @@ test("after the loss of their node, the waiting room and its guest move to anoth
   await findRow(chair, "Waiting room", "Ben").waitFor();
   await pressVisible(findRow(chair, "Waiting room", "Ana"), "Admit");
   await waitForStatus(guest, "Listening", timeoutMs);
+});
+
+test("after the loss of its node, My rooms is rung, and answers on another", async (context) => {
+  const { cluster, roomId, rooms, server, page, follower } = await startNodes(context);
+  const discovery = page.waitForEvent("websocket").then((socket) => socket.waitForEvent("close"));
+  await page.goto(`${follower.url}/#token=${await cluster.issueToken(0, "farid")}`);
+  await page.getByText("You are in no room").waitFor();
+  await discovery;
+  process.kill(follower.pid, "SIGKILL");
+  const ringUntil = timestampFromMs(Date.now() + 60_000);
+  await rooms.inviteUser({ roomId, userId: `@farid:${server.name}`, ringUntil });
+  await pressVisible(page, "Answer");
+  await pressVisible(page, "Join");
+  await page.getByText("1 in the call").waitFor();
 });
 
 test("the federation view outlasts its node, and shows a new leader, a warning, and what it cannot know", async (context) => {

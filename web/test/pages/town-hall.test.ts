@@ -6,6 +6,7 @@ import type { Page } from "playwright-core";
 import { checkLayout, findButton, findMember, saveScreenshot, sendMessage, waitForStatus } from "../support/browser.js";
 import {
   confirmAction,
+  downloadAttendance,
   findRow,
   getRoomId,
   pressVisible,
@@ -25,20 +26,6 @@ async function waitForHands(moderator: Page, expected: string[]): Promise<void> 
     timeoutMs,
     async () => (await names.allTextContents()).join() === expected.join(),
   );
-}
-
-async function downloadAttendance(chair: Page): Promise<Record<string, string | undefined>[]> {
-  await pressVisible(chair, "Attendance");
-  const downloading = chair.waitForEvent("download");
-  await chair.getByRole("link", { name: "Download attendance.csv" }).press("Enter");
-  const chunks = await (await (await downloading).createReadStream()).toArray();
-  await pressVisible(chair, "Close");
-  const [header = [], ...rows] = new TextDecoder()
-    .decode(Buffer.concat(chunks))
-    .trimEnd()
-    .split("\n")
-    .map((line) => line.split(","));
-  return rows.map((cells) => Object.fromEntries(header.map((column, index) => [column, cells[index]])));
 }
 
 test("a chair runs a town hall for guests on phones", async (context) => {

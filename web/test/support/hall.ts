@@ -117,3 +117,17 @@ export async function confirmAction(page: Page, label: string): Promise<void> {
   await pressVisible(page.getByRole("alertdialog"), label);
   await page.getByRole("alertdialog").waitFor({ state: "hidden" });
 }
+
+export async function downloadAttendance(chair: Page): Promise<Record<string, string | undefined>[]> {
+  await pressVisible(chair, "Attendance");
+  const downloading = chair.waitForEvent("download");
+  await chair.getByRole("link", { name: "Download attendance.csv" }).press("Enter");
+  const chunks = await (await (await downloading).createReadStream()).toArray();
+  await pressVisible(chair, "Close");
+  const [header = [], ...rows] = new TextDecoder()
+    .decode(Buffer.concat(chunks))
+    .trimEnd()
+    .split("\n")
+    .map((line) => line.split(","));
+  return rows.map((cells) => Object.fromEntries(header.map((column, index) => [column, cells[index]])));
+}

@@ -1,6 +1,6 @@
 // The page of a link without a room: the user's rooms and invitations, and the creation of a room.
 
-import { createServices, type MyRoom, type Services, watchMyRooms } from "@rollcall/client";
+import { type MyRoom, type Services, watchMyRooms } from "@rollcall/client";
 import {
   addSubmitListener,
   createButton,
@@ -10,23 +10,27 @@ import {
   setText,
   setVisible,
 } from "../../dom.js";
-import { getServerUrl } from "../../link.js";
-import { type CallLink, formatCallLink } from "../entry/call-link.js";
+import type { CallLink } from "../entry/call-link.js";
+import { openCallLink } from "../entry/navigation.js";
 import { describeLinkFailure, describeRequestFailure } from "../failures.js";
 import { callOptions, moderatorLevel } from "../room.js";
 import { runAction } from "../ui/actions.js";
 import { showNotice } from "../ui/notice.js";
 import { PagedList, type Row } from "../ui/paged-list.js";
 import { createRoom } from "./create-room.js";
+import { createFailoverServices } from "./node-discovery.js";
+
+type OpenRoom = (roomId: string) => Promise<void>;
 
 const collator = new Intl.Collator();
 
 export function startHomePage(link: CallLink): void {
-  const services = createServices({ serverUrl: getServerUrl(), token: link.token });
+  const { services, client } = createFailoverServices(link.token);
+  const openRoom: OpenRoom = (roomId) => openCallLink({ ...link, roomId }, client);
   const [myRooms, search] = [watchMyRooms(services), getElement("room-search", HTMLInputElement)];
   const list = new PagedList<MyRoom>(getElement("rooms", HTMLElement), {
     getKey: ({ roomId }) => roomId,
-    createRow: ({ roomId }) => createRoomRow(services, { ...link, roomId }),
+    createRow: ({ roomId }) => createRoomRow(services, roomId, openRoom),
   });
   const renderRooms = () => {
     const [rooms, query] = [myRooms.getRooms().toSorted(compareRooms), search.value.trim().toLowerCase()];
@@ -53,17 +57,17 @@ export function startHomePage(link: CallLink): void {
     setVisible("home", false);
     showNotice("error", describeLinkFailure(error) ?? { text: describeRequestFailure(error, false) });
   });
-  bindCreation(services, link);
+  bindCreation(services, link, openRoom);
   addSubmitListener("open-room-form", () => {
     const text = getElement("open-room-id", HTMLInputElement).value.trim();
     const roomId = new URLSearchParams(text.split("#")[1]).get("room") ?? text;
-    location.hash = formatCallLink({ ...link, roomId });
+    void openRoom(roomId);
   });
   setText("room-summary", "End-to-end encrypted calls");
   setVisible("home", true);
 }
 
-function bindCreation(services: Services, link: CallLink): void {
+function bindCreation(services: Services, link: CallLink, openRoom: OpenRoom): void {
   const [nameInput, urlInput] = [
     getElement("new-room-name", HTMLInputElement),
     getElement("new-room-media", HTMLInputElement),
@@ -74,16 +78,16 @@ function bindCreation(services: Services, link: CallLink): void {
     void runAction(getElement("create-hall", HTMLButtonElement), async () => {
       const [isHall, sfuUrl] = [event.submitter?.id !== "create-meeting", urlInput.value.trim().replace(/\/$/, "")];
       const roomId = await createRoom(services, nameInput.value.trim(), isHall, sfuUrl);
-      location.hash = formatCallLink({ ...link, roomId });
+      await openRoom(roomId);
     });
   });
 }
 
-function createRoomRow({ myRooms }: Services, link: CallLink): Row<MyRoom> {
+function createRoomRow(services: Services, roomId: string, openRoom: OpenRoom): Row<MyRoom> {
   const [name, detail] = [createElement("bdi", "member-title"), createElement("small", "detail")];
-  const open = createButton("", () => (location.hash = formatCallLink(link)));
+  const open = createButton("", () => openRoom(roomId));
   const decline = createButton("Decline", (button) =>
-    runAction(button, () => myRooms.declineInvitation({ roomId: link.roomId }, callOptions)),
+    runAction(button, () => services.myRooms.declineInvitation({ roomId }, callOptions)),
   );
   const element = createElement("li", "row", createElement("span", "member-name", name, detail), decline, open);
   const update = (room: MyRoom) => {

@@ -1,9 +1,22 @@
-import type { Call, Frame } from "@rollcall/client";
+import type { Call, Client, Frame } from "@rollcall/client";
 import { formatError } from "../../dom.js";
+import type { Room } from "../room.js";
 import { showActionFailure } from "../ui/actions.js";
 import type { AudioVideo } from "./audio-video.js";
 import { ForwarderVoice } from "./forwarder-voice.js";
 import { type MediaConnection, parseMediaUrl } from "./forwarder.js";
+
+let sfuPreload: Promise<void> | undefined;
+
+/**
+ * The call outlives the node that has served the page, but the page's code has no other source. So on a server of several
+ * nodes, this loads LiveKit's code at once, if the room has a gateway, or the page waits for admission and cannot know.
+ */
+export function preloadSfu(client: Client, { state }: Room, isWaiting: boolean): void {
+  const mayHaveGateway = state ? state.settings.sfu_url?.startsWith("http") : isWaiting;
+  if (sfuPreload || !mayHaveGateway || client.getServerUrls().fallbackUrls.length === 0) return;
+  sfuPreload = import("./sfu.js").then((sfu) => sfu.startWorker()).catch(console.warn);
+}
 
 /** Selects the path of one call's sound and pictures by the room's sfu_url, and follows its changes. */
 export class CallMedia {

@@ -3,11 +3,16 @@
 import type { Call, MembershipId } from "@rollcall/client";
 import { ConnectionState, type Participant, ParticipantEvent, RoomEvent, Track } from "livekit-client";
 import { attachLiveKit, type LiveKitAttachment } from "../../../src/livekit.js";
+import { getWorker, sframePageFormat } from "../../../src/webrtc.js";
 import type { AudioVideo, Playback, Source } from "./audio-video.js";
 import { SoundMeter } from "./sound-meter.js";
 
 /** More than the interval of the page's renders, so that no sound is missed. */
 const samples = new Float32Array(8_192);
+
+export function startWorker(): void {
+  getWorker(sframePageFormat);
+}
 
 export class SfuMedia implements AudioVideo {
   readonly sources: Source[] = ["microphone", "camera"];

@@ -42,11 +42,7 @@ export class MembersPanel {
       describeMember: (member) => ({
         ...this.#describeMember(member),
         isPinned: context.pins.isPinned(member),
-        role: context.room.isOwner(member.userId)
-          ? "Owner"
-          : context.room.isModerator(member.userId)
-            ? "Moderator"
-            : "",
+        role: context.room.describeRole(member.userId),
       }),
     });
     this.#diagnostics = new DiagnosticsNotice(call);

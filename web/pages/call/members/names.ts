@@ -16,7 +16,17 @@ const kindLabels: Partial<Record<MemberKind, string>> = {
 /** Prefers the home server's statement to the device's. */
 export function getDisplayName(person: Person): string {
   const { name, userId } = person;
-  return name || textDecoder.decode(person.applicationData).trim() || userId.slice(1, userId.indexOf(":"));
+  const typedName = textDecoder.decode(person.applicationData).trim();
+  return name || (hasVisibleCharacter(typedName) ? typedName : getLogin(userId));
+}
+
+export function getLogin(userId: string): string {
+  return userId.slice(1, userId.indexOf(":"));
+}
+
+/** A server drops a name without such a character. */
+export function hasVisibleCharacter(name: string): boolean {
+  return /(?![\p{Default_Ignorable_Code_Point}\u2800\ufffd])[\p{L}\p{N}\p{P}\p{S}]/u.test(name);
 }
 
 export function getSearchText(person: Person): string {

@@ -4,15 +4,21 @@ import type { Call, Member, MessageResult } from "@rollcall/client";
 import { convertToError } from "../../../src/errors.js";
 import { getElement, setVisible } from "../../dom.js";
 import type { PageContext } from "../context.js";
-import { getDisplayName } from "../members/names.js";
+import { findDevice } from "../members/find-device.js";
 import { isOver } from "../status.js";
 import { selectPanel } from "../ui/panels.js";
+import {
+  endReply,
+  getRecipient,
+  getRecipientLabel,
+  type Recipient,
+  resetRecipient,
+  setAddressee,
+} from "./recipient.js";
 
 const maxSealedSize = 1_024;
-const [everyone, moderators] = ["everyone", "moderators"] as const;
 
 const input = getElement("message", HTMLInputElement);
-const recipientSelect = getElement("recipient", HTMLSelectElement);
 
 const failureTexts: Record<Exclude<MessageResult["status"], "delivered">, string> = {
   unconfirmed: "Not confirmed: it may not have arrived.",
@@ -22,12 +28,12 @@ const failureTexts: Record<Exclude<MessageResult["status"], "delivered">, string
 };
 
 export function isDraftPrivate(): boolean {
-  return recipientSelect.value !== everyone;
+  return getRecipient() !== "everyone";
 }
 
-/** Addresses the next messages to one device. */
-export function selectRecipient(member: Member): void {
-  recipientSelect.options[2] = new Option(`To ${getDisplayName(member)} (${member.userId})`, member.id, false, true);
+/** Addresses the next messages to one device, or only the next one if `isReply`. */
+export function selectRecipient(member: Member, isReply = false): void {
+  setAddressee(member, isReply);
   selectPanel("conversation");
   input.focus();
 }
@@ -38,22 +44,28 @@ export async function submitMessage(
   { messages }: PageContext,
   sendFrame: (text: string) => Promise<boolean>,
 ): Promise<void> {
-  const [text, recipient] = [input.value.trim(), recipientSelect.value];
+  const [text, recipient] = [input.value.trim(), getRecipient()];
   if (!text) return;
   const data = new TextEncoder().encode(text);
-  if (recipient !== everyone && data.length > maxSealedSize) {
+  if (recipient !== "everyone" && data.length > maxSealedSize) {
     messages.addOwn({ text: "Not sent: a private message has at most 1,024 bytes. Shorten it.", isError: true });
     return;
   }
   input.value = "";
-  if (recipient === everyone) {
+  if (recipient === "everyone") {
     if (!(await sendFrame(text))) input.value ||= text;
     return;
   }
-  const delivery = call
-    .sendMessage(data, { to: recipient === moderators ? moderators : [recipient] })
-    .then(describeFailure, (error: unknown) => `Not sent: ${convertToError(error).message}.`);
-  messages.addOwn({ text, delivery, audience: recipientSelect.selectedOptions[0]?.text });
+  const delivery = sendSealed(call, data, recipient).then(
+    describeFailure,
+    (error: unknown) => `Not sent: ${convertToError(error).message}.`,
+  );
+  messages.addOwn({ text, delivery, audience: getRecipientLabel() });
+  endReply();
+}
+
+async function sendSealed(call: Call, data: Uint8Array, to: Exclude<Recipient, "everyone">): Promise<MessageResult[]> {
+  return call.sendMessage(data, { to: to === "moderators" ? to : [((await findDevice(call, to)) ?? to).id] });
 }
 
 /** Returns "" if any recipient has the message. */
@@ -65,10 +77,8 @@ function describeFailure(results: MessageResult[]): string {
 export function renderComposer(call: Call, { media, isMutedByUser }: PageContext): void {
   const { phase } = call.getState();
   const canBroadcast = call.getStage().maySend && media.state !== "absent";
-  // Only the user widens the audience, so a private text never goes to everyone by accident.
-  if (phase === "joined" && !canBroadcast && !isDraftPrivate() && input.value === "")
-    recipientSelect.value = moderators;
-  setVisible(recipientSelect.id, call.getRoom() !== undefined);
+  if (phase === "joined" && input.value === "") resetRecipient(canBroadcast);
+  setVisible("recipient", call.getRoom() !== undefined);
   const obstacle = !call.getStage().maySend
     ? "Writing to everyone needs the floor"
     : !canBroadcast

@@ -8,7 +8,7 @@ const timeFormat = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 export interface Author {
   readonly name: string;
   readonly userId: string;
-  readonly tag?: HTMLElement;
+  readonly tags?: HTMLElement[];
 }
 
 export interface Message {
@@ -29,8 +29,9 @@ export interface Message {
 export class MessageLog {
   /** The page resets it while the log is on screen. */
   unreadCount = 0;
+  receivedCount = 0;
   readonly #list = getElement("message-list", HTMLElement);
-  readonly #queue: (Message | "gap")[] = [];
+  readonly #queue: (Message | HTMLElement)[] = [];
 
   constructor(private readonly getOwnAuthor: () => Author) {}
 
@@ -38,18 +39,28 @@ export class MessageLog {
     return this.#queue.length === 0 && this.#list.childElementCount === 0;
   }
 
-  add(message: Message | "gap"): void {
-    if (this.#queue.push(message) > maxMessageCount) this.#queue.shift();
-    this.unreadCount++;
+  add(message: Message): void {
+    this.receivedCount++;
+    this.#enqueue(message);
   }
 
   addOwn(message: Omit<Message, "author">): void {
-    this.add({ ...message, author: this.getOwnAuthor() });
+    this.#enqueue({ ...message, author: this.getOwnAuthor() });
   }
 
   /** Marks the position at which messages may be missing. */
   addGap(): void {
-    this.add("gap");
+    this.#enqueue(createGapElement());
+  }
+
+  /** Adds a statement of the page itself. */
+  addNote(text: string): void {
+    this.#enqueue(createElement("p", "message-note secondary", text));
+  }
+
+  #enqueue(item: Message | HTMLElement): void {
+    if (this.#queue.push(item) > maxMessageCount) this.#queue.shift();
+    this.unreadCount++;
   }
 
   scrollToEnd(): void {
@@ -59,7 +70,7 @@ export class MessageLog {
   render(): void {
     if (this.#queue.length === 0) return;
     this.#list.append(
-      ...this.#queue.splice(0).map((item) => (item === "gap" ? createGapElement() : createMessageElement(item))),
+      ...this.#queue.splice(0).map((item) => (item instanceof HTMLElement ? item : createMessageElement(item))),
     );
     while (this.#list.childElementCount > maxMessageCount) this.#list.firstElementChild?.remove();
   }
@@ -78,7 +89,7 @@ function createMessageElement({ author, text, isError = false, audience, reply, 
     "div",
     "message",
     createElement("bdi", "", author.name),
-    author.tag ?? "",
+    ...(author.tags ?? []),
     details,
     body,
   );

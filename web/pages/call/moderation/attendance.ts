@@ -1,8 +1,11 @@
-// A room's attendance as CSV, with the columns of `rollcall history`. Unlike that command, it verifies no signature.
+// A room's attendance as CSV, with the columns of `rollcall history`. Unlike that command, it verifies no signature,
+// and names a user whose token has no name.
 
 import { LeaveReason, MemberKind } from "@rollcall/client";
 import { encodeHex } from "../../../src/bytes.js";
+import type { CallEntry } from "../../../src/generated/rollcall/v1/event_pb.js";
 import type { HistoryEvent } from "../../../src/generated/rollcall/v1/room_service_pb.js";
+import { getLogin, hasVisibleCharacter } from "../members/names.js";
 
 /** One membership. */
 interface Stay {
@@ -34,7 +37,8 @@ export class Attendance {
     const stay: Stay = this.#stays.get(id) ?? { userId, server, ...blank };
     this.#stays.set(id, stay);
     if (content.case === "callEntry") {
-      [stay.name, stay.kind] = [decodeName(content.value.name), formatEnum(MemberKind[content.value.kind])];
+      if (content.value.revision === 0n || !stay.name) stay.name = describeName(userId, content.value);
+      stay.kind = formatEnum(MemberKind[content.value.kind]);
       if (content.value.revision === 0n) stay.joinedAtMs = Math.min(stay.joinedAtMs ?? Infinity, createdAtMs);
     } else if (createdAtMs < (stay.leftAtMs ?? Infinity)) {
       // A server that was restored from an old disk may sign a second leave.
@@ -70,6 +74,12 @@ export class Attendance {
       });
     return [header, ...lines, ""].join("\n");
   }
+}
+
+/** Returns the name that the roster has shown. */
+function describeName(userId: string, { name, applicationData }: CallEntry): string {
+  const typedName = decodeName(applicationData).trim();
+  return decodeName(name) || (hasVisibleCharacter(typedName) ? `${typedName} (typed)` : getLogin(userId));
 }
 
 /** Another server can sign any bytes as a name. */

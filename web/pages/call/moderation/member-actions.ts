@@ -47,7 +47,8 @@ export function createMemberButtons(room: Room, dialog: Dialog, member: Member, 
       addConfirmation("Transfer the room", () => confirmTransfer(room, member), "");
   }
   addConfirmation("Remove from call", () => confirmRemoval(room, member, false));
-  addConfirmation("Remove from room", () => confirmKick(room, member));
+  // A kicked guest can never knock again, and no moderator can undo that.
+  if (member.kind !== MemberKind.GUEST) addConfirmation("Remove from room", () => confirmKick(room, member));
   addConfirmation("Ban", () => confirmBan(room, { userId, name })).id = "ban-user";
   return buttons;
 }
@@ -56,7 +57,7 @@ function confirmRemoval(room: Room, member: Member, isOwnUser: boolean): void {
   const request = { roomId: room.roomId, userId: member.userId, deviceId: member.deviceId };
   confirmAction({
     question: isOwnUser ? "Hang up your other device?" : `Remove ${getDisplayName(member)} from the call?`,
-    consequence: `This device of ${member.userId} leaves the call, and can join again. ${lockoutText}`,
+    consequence: `This device of ${member.userId} leaves the call, and can ${member.kind === MemberKind.GUEST ? "ask to " : ""}join again. ${lockoutText}`,
     buttonLabel: isOwnUser ? "Hang up that device" : "Remove",
     action: () =>
       isOwnUser

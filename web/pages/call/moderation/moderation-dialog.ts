@@ -1,6 +1,5 @@
 // The dialog for the room: its lock, invitations and bans, and the end of the call.
 
-import { timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { JoinRule, RoomMembership, RoomView } from "@rollcall/client";
 import type { GetRoomResponse } from "../../../src/generated/rollcall/v1/room_service_pb.js";
 import {
@@ -16,12 +15,12 @@ import type { DepartedUsers } from "../members/departed-users.js";
 import { confirmAction, Dialog } from "../ui/dialog.js";
 import { PagedList } from "../ui/paged-list.js";
 import { describeRequestFailure } from "../failures.js";
+import { inviteUser } from "./invitation.js";
 import { confirmBan, confirmLevel, removeUser } from "./member-actions.js";
-import { callOptions, moderatorLevel, type Room } from "../room.js";
+import { callOptions, type Room } from "../room.js";
 
 /** Shorter lists get no search box. */
 const maxUnfilteredCount = 20;
-const ringDurationMs = 60_000;
 const pollIntervalMs = 2_000;
 
 interface UserRow {
@@ -145,27 +144,15 @@ export class ModerationDialog {
   }
 
   #inviteUser(): void {
-    const { roomId } = this.room;
     const userId = this.#readUserId(this.#inviteInput);
     if (!userId) return;
     const roleInput = getElement("invite-as-moderator", HTMLInputElement);
     this.#changeRoom(getElement("invite", HTMLButtonElement), async () => {
-      const ringUntil = getElement("ring", HTMLInputElement).checked
-        ? timestampFromMs(Date.now() + ringDurationMs)
-        : undefined;
-      const { receipt } = await this.room.moderate(({ rooms }) =>
-        rooms.inviteUser({ roomId, userId, ringUntil }, callOptions),
-      );
-      if (roleInput.checked) {
-        const level = BigInt(moderatorLevel);
-        await this.room.moderate(({ rooms }) => rooms.setPowerLevel({ roomId, userId, level }, callOptions), userId);
-        roleInput.checked = false;
-      }
+      const options = { rings: getElement("ring", HTMLInputElement).checked, isModerator: roleInput.checked };
+      const warnings = await inviteUser(this.room, userId, options);
+      if (options.isModerator) roleInput.checked = false;
       if (this.#inviteInput.value.trim() === userId) this.#inviteInput.value = "";
-      // Servers keep no list of their users, so none can check the name of somebody who has never entered the room.
-      if (receipt?.moderation?.isKnownUser !== false) return;
-      const advice = "The invitation works only if the ID is exact, letter case included.";
-      this.#showResult("invite-result", `${userId} is new to this room. ${advice}`);
+      if (warnings.length > 0) this.#showResult("invite-result", warnings.join(" "));
     });
   }
 

@@ -81,6 +81,7 @@ export class OwnControls {
   render(): void {
     const [{ maySend, handPosition, role }, { audioVideo }] = [this.call.getStage(), this.media];
     const { room, isMutedByUser } = this.context;
+    if (this.call.getState().phase === "joined") this.#reportLoweredHand();
     setVisible("mute", maySend);
     setText("mute", isMutedByUser ? "Unmute" : "Mute");
     for (const source of sources) {
@@ -91,6 +92,16 @@ export class OwnControls {
     setVisible("hand", handPosition > 0 || needsFloor);
     setText("hand", handPosition > 0 ? "Lower hand" : "Raise hand");
     getElement("hand", HTMLElement).classList.toggle("primary", !maySend && handPosition === 0);
+  }
+
+  /** A hand belongs to its membership, so a reload or a rejoin lowers it. */
+  #reportLoweredHand(): void {
+    const [{ context }, membershipId] = [this, this.call.getMembershipId()];
+    if (context.handMembershipId && context.handMembershipId !== membershipId)
+      context.messages.addNote(
+        "Your hand was lowered when this page joined again. Raise it again if you wish to speak.",
+      );
+    context.handMembershipId = this.call.getStage().handPosition > 0 ? membershipId : undefined;
   }
 
   /** The floor unmutes the page. Only the user starts the microphone or the camera. */
