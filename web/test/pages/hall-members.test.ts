@@ -71,6 +71,7 @@ test("a hall whose chair and residents have typed their names", async (context) 
   });
 
   await context.test("the message after a reply reaches the hall", async () => {
+    await findMember(carol, "Madam Chair").getByText("Decrypts").waitFor();
     await pressVisible(findMessage(chair, "First question"), "Reply");
     await sendMessage(chair, "An addendum");
     await sendMessage(chair, "An announcement");
@@ -98,8 +99,9 @@ test("a hall whose chair and residents have typed their names", async (context) 
   await context.test("a message with the floor reaches the hall", async () => {
     await pressVisible(findRow(chair, "Hands", "Bob Okafor"), "Give floor");
     await waitForStatus(bob, "Connected", timeoutMs);
+    for (const page of [carol, chair]) await findMember(page, "Bob Okafor").getByText("Decrypts").waitFor();
     await sendMessage(bob, "From the floor");
-    await findMessage(carol, "From the floor").waitFor();
+    for (const page of [carol, chair]) await findMessage(page, "From the floor").waitFor();
   });
 
   await context.test("a silenced member writes only to the moderators", async () => {
