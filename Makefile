@@ -34,10 +34,13 @@ test-all:
 # With several processors, the race detector crashes in the timers of testing/synctest.
 # RACE_PACKAGES=./... adds the simulation, which takes longer than all other packages, and internal/room, which starts no goroutine.
 RACE_PACKAGES ?= $$(go list ./... | grep -vE '/internal/(bench/simulation|room)$$')
-RACE_FLAGS    := -race -trimpath -short -cpu 1 -timeout 30m -exec 'env CGO_ENABLED=0 GOFLAGS=-trimpath $(CURDIR)/test/run-in-shards'
+# Instrumenting Ed25519's arithmetic would add a third to the time.
+RACE_FLAGS    := -race -gcflags=crypto/internal/fips140/edwards25519/...=-race=false -trimpath -short -cpu 1 -timeout 30m -exec 'env CGO_ENABLED=0 GOFLAGS=-trimpath $(CURDIR)/test/run-in-shards'
+# A race shows in any case that runs both accesses, so a property test gets 10 cases here, and 100 in the other targets.
+RACE_GO       := CGO_ENABLED=1 RAPID_SEED=$${RAPID_SEED:-1} RAPID_CHECKS=$${RAPID_CHECKS:-10} go
 test-race:
-	CGO_ENABLED=1 RAPID_SEED=$${RAPID_SEED:-1} go test $(RACE_FLAGS) $(RACE_PACKAGES)
-	CGO_ENABLED=1 RAPID_SEED=$${RAPID_SEED:-1} go -C livekit test $(RACE_FLAGS) ./...
+	$(RACE_GO) test $(RACE_FLAGS) $(RACE_PACKAGES)
+	$(RACE_GO) -C livekit test $(RACE_FLAGS) ./...
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags knownissues ./...

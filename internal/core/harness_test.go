@@ -303,6 +303,8 @@ type testLink struct {
 	// lacksAllowance makes the sender defer its call events, beyond remainingAllowance bytes in each batch.
 	lacksAllowance     atomic.Bool
 	remainingAllowance atomic.Int64
+	// laneSemaphores has a channel for each lane on which a frame has arrived. Waiting for a mutex would stop virtual time.
+	laneSemaphores sync.Map
 
 	mu sync.Mutex
 	// isDropping discards what is sent, as a link does just before it is noticed to be dead.
@@ -573,7 +575,12 @@ func (d *testDevice) getView() deviceView {
 	return view
 }
 
-func (e *Engine) handleFrame(link federation.Link, lane federation.Lane, payload []byte, dating clock.Dating) error {
+// handleFrame passes one frame of a lane at a time, as federation.Handler requires, although a test injects frames beside the link's own.
+func (e *Engine) handleFrame(link *testLink, lane federation.Lane, payload []byte, dating clock.Dating) error {
+	stored, _ := link.laneSemaphores.LoadOrStore(lane, make(chan struct{}, 1))
+	semaphore := stored.(chan struct{})
+	semaphore <- struct{}{}
+	defer func() { <-semaphore }()
 	return e.HandleMessages(link, lane, []federation.Message{{Payload: payload, Dating: dating}})
 }
 
