@@ -290,7 +290,7 @@ func (c *Call) recordLeave(now time.Duration, m *membership, server int, reason 
 		}
 	}
 	if m.leftAt.load() == never {
-		if isUnrequestedModeration || m.isProtected(c.timeline, now) {
+		if isUnrequestedModeration || m.isProtected(c.timeline, now) && !m.hasHadLongOutage(c.timeline, now, c.timeline.hasLostVoterDisk) {
 			c.violations.add(RuleWrongfulLeave, now, m,
 				"%v was removed with %v, as seen on server %d, although nobody asked for that and its last keep-alive was sent at %v",
 				m, reason, server, seconds(m.keepAliveSentAt.load()))

@@ -16,7 +16,7 @@ func (c *Call) checkForcedRejoin(now time.Duration, m *membership) {
 	case m.isProtectedWithoutNodeLoss(now):
 		c.violations.add(RuleBlockedDeviceRemoved, now, m, "%v was removed, although it sent a keep-alive to its lost node at %v", m, seconds(m.blockedKeepAliveAt))
 	case now >= m.findGapEnd(c.timeline, now):
-	case m.hasHadLongOutage(c.timeline, now):
+	case m.hasHadLongOutage(c.timeline, now, c.timeline.hasLostDiskBy), m.hasHadLongOutage(c.timeline, now, c.timeline.hasLostVoterDisk):
 		c.report.ExcusedRejoinCount++
 	case !m.hasRecentGap(c.timeline, now):
 		c.violations.add(RuleRejoinAfterShortOutage, now, m, "%v was removed after a disk loss, although no outage of its server has exceeded %v since its last roster", m, maxShortOutage)
@@ -27,12 +27,24 @@ func (m *membership) isProtectedWithoutNodeLoss(now time.Duration) bool {
 	return now < m.blockedKeepAliveAt+keepAliveGapLimit
 }
 
-// hasHadLongOutage reports whether the home server has had an outage of over maxShortOutage, with or after a disk loss, since
+// hasHadLongOutage reports whether the home server has had an outage of over maxShortOutage, for which hasDiskLoss is true, since
 // it last accepted the device.
-func (m *membership) hasHadLongOutage(timeline *Timeline, now time.Duration) bool {
-	loss, hasLostDisk := timeline.findDiskLoss(m.home, always)
-	return hasLostDisk && slices.ContainsFunc(timeline.listOutages(m.home, now), func(outage interval) bool {
-		return outage.end > max(m.acceptedAt, loss.start) && outage.end-outage.start > maxShortOutage
+func (m *membership) hasHadLongOutage(timeline *Timeline, now time.Duration, hasDiskLoss func(server int, outage interval) bool) bool {
+	return slices.ContainsFunc(timeline.listOutages(m.home, now), func(outage interval) bool {
+		return outage.end > m.acceptedAt && outage.end-outage.start > maxShortOutage && hasDiskLoss(m.home, outage)
+	})
+}
+
+// hasLostDiskBy reports whether the server lost its disk before the end of outage.
+func (t *Timeline) hasLostDiskBy(server int, outage interval) bool {
+	loss, isFound := t.findDiskLoss(server, always)
+	return isFound && loss.start < outage.end
+}
+
+// hasLostVoterDisk reports whether a voter was rolled back during outage, so that the next majority may rely on its old disk.
+func (t *Timeline) hasLostVoterDisk(server int, outage interval) bool {
+	return slices.ContainsFunc(t.nodeFaults, func(f NodeFault) bool {
+		return f.Server == server && f.Kind == Rollback && !f.ServesOnlyDevices && outage.contains(f.Start)
 	})
 }
 

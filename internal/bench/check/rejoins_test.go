@@ -111,3 +111,22 @@ func TestShedRejoinExcusesNoAdmittedMember(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbackOfAVoterExcusesARejoinOnlyInALongOutage(t *testing.T) {
+	for name, test := range map[string]struct {
+		faults     []NodeFault
+		isWrongful bool
+	}{
+		"no outage":                   {[]NodeFault{newNodeFault(Rollback, 20, 33)}, true},
+		"an outage of 12 s":           {[]NodeFault{newNodeFault(Kill, 15, 33), newNodeFault(Rollback, 21, 33)}, true},
+		"a longer one":                {[]NodeFault{newNodeFault(Kill, 15, 33), newNodeFault(Rollback, 20, 33)}, false},
+		"a longer one without a loss": {[]NodeFault{newNodeFault(Kill, 15, 33), newNodeFault(Kill, 20, 33)}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistoryWith(t, TimelineOptions{NodeFaults: test.faults})
+			h.advanceTo(34)
+			h.expireLease(h.carol)
+			expectViolation(t, h.finish(), "P8.wrongful_leave", test.isWrongful)
+		})
+	}
+}

@@ -33,5 +33,6 @@
 | Load delays were capped at 6 s, and a server never lost its disk with two of three mirrors | The schedules draw both | `TestLowThresholdSchedules`, `TestMultiDiskSchedules` |
 
 One rule became more exact: a page that lists a member which the device's roster still has is no `ghost`, since it adds nothing. `departed_member_kept` judges that roster (`TestPageAddsNoMemberThatTheRosterHas`).
+A second was stricter than the promises, which allow a rejoin after a disk loss with an outage of over 12 s: in seed 810011 of `TestOverlappingNodeSchedules`, that disk was a voter's on which the next majority relied (`TestRollbackOfAVoterExcusesARejoinOnlyInALongOutage`).
 
-**Cost.** A small run on a starved machine fails if a shed join takes over 10 s. The SDK of release 0.4 breaks `member_returned` where it gives `UNSPECIFIED` for a live member.
+**Cost.** The benchmark of a call of 2,000 under faults takes 5.5 instead of 5.0 s of CPU time. A small run on a starved machine fails if a shed join takes over 10 s. The SDK of release 0.4 breaks `member_returned` where it gives `UNSPECIFIED` for a live member.
