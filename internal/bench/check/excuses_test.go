@@ -131,6 +131,16 @@ func TestPathIsCappedOnlyIfEveryRelayIs(t *testing.T) {
 	}
 }
 
+func TestCapExcusesNoKeyOnALinkThatNeedsLess(t *testing.T) {
+	estimate := func(a, b int) float64 { return map[int]float64{1: 10, 2: 9}[a+b] }
+	timeline := newHistoryWith(t, TimelineOptions{Faults: []Fault{newCap(10, 100, 0)}, EstimateLinkKeyBandwidth: estimate}).timeline
+	for peer, expected := range map[int]bool{1: true, 2: false} {
+		if actual := timeline.getPath(0, peer).capped.contains(50 * time.Second); actual != expected {
+			t.Errorf("the path to server %d is capped: %t, expected %t", peer, actual, expected)
+		}
+	}
+}
+
 func TestApproximateFaultExcusesNoFalseReceiptInAnExactOne(t *testing.T) {
 	for isApproximate, isExpected := range map[bool]bool{false: true, true: false} {
 		cut, external := newFault(Partition, 10, 99, 0), newFault(Pause, 2, 3, 1)

@@ -59,9 +59,11 @@ type TimelineOptions struct {
 	NodeFaults []NodeFault
 	// MayBeOverloaded reports, without the server's word, whether its load or its machine can overload it now. Nil means that none can be.
 	MayBeOverloaded func(server int) bool
-	// KeyMbitPerSecond is the bandwidth that keys need on a link. A cap at or above it excuses
+	// KeyMbitPerSecond is the bandwidth that keys need on the busiest link. A cap at or above it excuses
 	// nothing. Zero means that every cap is below it.
 	KeyMbitPerSecond float64
+	// EstimateLinkKeyBandwidth, unless nil, returns the lower need of one link. It applies while no link can carry a relayed path.
+	EstimateLinkKeyBandwidth func(a, b int) float64
 }
 
 // Timeline says when each server was up and each pair was connected. Only the waits for mirrors depend on observations.

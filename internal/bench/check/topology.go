@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -14,20 +15,23 @@ type topology struct {
 	isPaused []bool
 	// isDropped[a][b] is set when what a sends to b is lost.
 	isDropped [][]bool
-	// roundTrip and isCapped apply to every link of a server.
-	roundTrip []time.Duration
-	isCapped  []bool
+	// roundTrip and mbitPerSecond apply to every link of a server. The latter is infinite unless keys on some link need more.
+	roundTrip     []time.Duration
+	mbitPerSecond []float64
+	// estimateKeyBandwidth is nil if each link may need as much as the busiest.
+	estimateKeyBandwidth func(a, b int) float64
 }
 
 func newTopology(options TimelineOptions, at time.Duration) *topology {
 	count := options.ServerCount
 	network := &topology{
-		isDown:     make([]bool, count),
-		isIsolated: make([]bool, count),
-		isPaused:   make([]bool, count),
-		isDropped:  newMatrix(count),
-		roundTrip:  slices.Repeat([]time.Duration{options.RoundTrip}, count),
-		isCapped:   make([]bool, count),
+		isDown:               make([]bool, count),
+		isIsolated:           make([]bool, count),
+		isPaused:             make([]bool, count),
+		isDropped:            newMatrix(count),
+		roundTrip:            slices.Repeat([]time.Duration{options.RoundTrip}, count),
+		mbitPerSecond:        slices.Repeat([]float64{math.Inf(1)}, count),
+		estimateKeyBandwidth: options.EstimateLinkKeyBandwidth,
 	}
 	for server := range count {
 		network.isProvablyDown = append(network.isProvablyDown, lacksMajority(options.NodeFaults, server, at))
@@ -47,11 +51,12 @@ func newTopology(options TimelineOptions, at time.Duration) *topology {
 				network.dropTraffic(server, Fault{Servers: fault.Servers})
 			case fault.Kind == Partition:
 				network.dropTraffic(server, fault)
+				network.estimateKeyBandwidth = nil // Any link may now carry a relayed path.
 			case fault.Kind == SlowLink:
 				network.roundTrip[server] = max(network.roundTrip[server], fault.RoundTrip)
 				isEnough := options.KeyMbitPerSecond > 0 && fault.MbitPerSecond >= options.KeyMbitPerSecond
 				if fault.MbitPerSecond > 0 && !isEnough {
-					network.isCapped[server] = true
+					network.mbitPerSecond[server] = min(network.mbitPerSecond[server], fault.MbitPerSecond)
 				}
 			}
 		}
@@ -108,8 +113,13 @@ func (r route) differsFrom(previous route) bool {
 	return !previous.exists() || r.isDirect != previous.isDirect || slices.ContainsFunc(previous.relays, isLost)
 }
 
+func (n *topology) isLinkCapped(a, b int) bool {
+	available := min(n.mbitPerSecond[a], n.mbitPerSecond[b])
+	return !math.IsInf(available, 1) && (n.estimateKeyBandwidth == nil || available < n.estimateKeyBandwidth(a, b))
+}
+
 func (n *topology) findRoute(a, b int) route {
-	found := route{isCapped: a != b && (n.isCapped[a] || n.isCapped[b])}
+	found := route{isCapped: a != b && n.isLinkCapped(a, b)}
 	if n.getRoundTrip(a, b) < connectedRoundTripMax {
 		found.isDirect = true
 		return found
@@ -118,7 +128,7 @@ func (n *topology) findRoute(a, b int) route {
 	for relay := range n.isDown {
 		if n.getRoundTrip(a, relay)+n.getRoundTrip(relay, b) < connectedRoundTripMax {
 			found.relays = append(found.relays, relay)
-			hasUncappedRelay = hasUncappedRelay || !n.isCapped[relay]
+			hasUncappedRelay = hasUncappedRelay || math.IsInf(n.mbitPerSecond[relay], 1)
 		}
 	}
 	found.isCapped = found.isCapped || found.exists() && !hasUncappedRelay

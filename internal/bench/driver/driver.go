@@ -179,7 +179,7 @@ func (d *Driver) buildTimeline() (*check.Timeline, error) {
 			IsOneWay:      f.IsOneWay, Age: f.Age.ToDuration(), RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
 		})
 	}
-	options.KeyMbitPerSecond = d.Plan.EstimateKeyBandwidth(cappedServers)
+	options.KeyMbitPerSecond, options.EstimateLinkKeyBandwidth = d.Plan.EstimateKeyBandwidth(cappedServers)
 	return check.NewTimeline(options)
 }
 

@@ -9,9 +9,9 @@ import (
 // baseMegabitsPerSecond allows for the events, renewals and mirror records that precede keys on a link.
 const baseMegabitsPerSecond = 0.25
 
-// EstimateKeyBandwidth returns the Mbit/s with which the busiest link of any of servers carries a
-// rotation of all its calls in one second. Only a cap below it excuses a missing key.
-func (p *Plan) EstimateKeyBandwidth(servers []int) float64 {
+// EstimateKeyBandwidth returns the Mbit/s with which a link of any of servers carries a rotation of all its calls in
+// one second: for the busiest link, and for that between a and b. Only a cap below it excuses a missing key.
+func (p *Plan) EstimateKeyBandwidth(servers []int) (busiest float64, estimateLink func(a, b int) float64) {
 	type direction struct{ from, to int }
 	keyCounts := map[direction]int{}
 	greatestKeyCount := 0
@@ -35,5 +35,10 @@ func (p *Plan) EstimateKeyBandwidth(servers []int) float64 {
 			}
 		}
 	}
-	return baseMegabitsPerSecond + float64(greatestKeyCount)*limits.KeyRecordSize*8/1e6
+	convertCount := func(keyCount int) float64 {
+		return baseMegabitsPerSecond + float64(keyCount)*limits.KeyRecordSize*8/1e6
+	}
+	return convertCount(greatestKeyCount), func(a, b int) float64 {
+		return convertCount(max(keyCounts[direction{a, b}], keyCounts[direction{b, a}]))
+	}
 }

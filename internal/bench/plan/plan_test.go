@@ -131,7 +131,7 @@ func TestChurnCoversLaterJoinersAndReplacements(t *testing.T) {
 func TestEstimateKeyBandwidthTakesTheBusiestLink(t *testing.T) {
 	p := buildPlan(t, 1, `"count": 3`, `{"count": 1000, "devices": 2, "servers": [0, 1]}, {"count": 5000, "devices": 2, "servers": [1, 2]}`)
 	for server, expected := range []float64{0.73, 2.65, 2.65} {
-		if actual := p.EstimateKeyBandwidth([]int{server}); math.Abs(actual-expected) > 1e-9 {
+		if actual, _ := p.EstimateKeyBandwidth([]int{server}); math.Abs(actual-expected) > 1e-9 {
 			t.Errorf("server %d needs %g Mbit/s, expected %g", server, actual, expected)
 		}
 	}

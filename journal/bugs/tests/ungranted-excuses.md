@@ -15,6 +15,7 @@
 | A restarted node was absent for 10 s more | It counts at once | `TestRollingRestartBeginsNoAllowance` |
 | Requests on two servers within 10 s were concurrent for good | Within 1 s, and receivers must then agree | `TestStageRules`, `TestReceiversMustAgreeOnTheResultOfConcurrentRequests` |
 | A cap lifted mirroring and the rules of joins | It lifts only keys | `TestCapExcusesOnlyMissingKeys` |
+| The busiest link's need applied to every capped link | Each has its own | `TestCapExcusesNoKeyOnALinkThatNeedsLess` |
 | One capped relay capped the path | All must be | `TestPathIsCappedOnlyIfEveryRelayIs` |
 | Around a wipe of nodes, most rules were waived for all servers, and errors always | That server counts as down until its nodes run | `TestWipedServerIsDownUntilAllItsNodesRun`, `TestOverlappingNodeSchedules` |
 | A ban that might be lost bound no later join | It does if a copy has survived | `TestBanThatSurvivedADiskLossBindsALaterJoin` |
@@ -30,6 +31,7 @@
 | `UNSPECIFIED` was no final reason on a device | It is | `TestRemovalWithoutAReasonIsFinalOnADevice` |
 | `ACCESS_REVOKED` needed no rejoin, although no scenario revokes anything | It does | `TestDeviceMustRejoinAfterARevocationThatNobodyRequested` |
 | The town halls discarded the report of P1 to P8 | It is asserted | `TestTownHallSchedules` |
+| An operator's removal did not bind a pending join across a disk loss | It does | `TestTownHallSchedules` |
 | Load delays were capped at 6 s, and a server never lost its disk with two of three mirrors | The schedules draw both | `TestLowThresholdSchedules`, `TestMultiDiskSchedules` |
 
 One rule became more exact: a page that lists a member which the device's roster still has is no `ghost`, since it adds nothing. `departed_member_kept` judges that roster (`TestPageAddsNoMemberThatTheRosterHas`).

@@ -16,3 +16,14 @@
 - `TestOverloadedMachineSchedules` ignores the rules of lateness, because its machines cannot keep up with their running calls.
 - Two default seeds break a rule because of an open bug, and `knownFailures` names them. Both bugs have expected-failure tests.
 - An event is excused if faults may have destroyed every copy, as P1 says. That includes a ban whose server and write quorum have all lost their disks.
+
+## Runs
+
+The six scenarios of CI and both town halls pass on real processes. Of 550 new schedules (11 kinds, seeds 990001 to 990050), two fail, both for open bugs:
+
+| Seed | Rule | Cause |
+| --- | --- | --- |
+| Snapshot 990001 | `member_returned`, which was excused | An [unsaved ban is lost](../../../test/known-issues/short-outage-loses-a-removal) with its only disk, and its server lists the member until the repetition 20 ms later |
+| Short pause 990003 | `ghost`, also with the old checker | A server adds withheld members [0.14 s after a heal](../../../test/known-issues/leaver-listed-after-a-heal), before a link is up |
+
+Three larger fault scenarios that ran together beside the simulation on three cores broke most rules. They were starved, and show nothing about the checker.
