@@ -22,8 +22,8 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K14 | A peer of 0.3 lists a silent device | [Fixed](upgrades/faults-beside-release-0.3.md) | |
 | K15 | A server that was behind added a leaver in a large run | [Fixed](overload/outdated-additions.md) | Reproduced in the simulation only |
 | K16 | Held keys failed to decrypt in a large run | Open, no test | Not reproduced |
-| K17 | Rosters disagree beside a crash loop | [Open, no test](../decisions/checking/seed-campaign.md) | Seed 815041 |
-| K18 | A ghost after a lost lease and a slow load | [Open, no test](../decisions/checking/seed-campaign.md) | Seed 810026 |
+| K17 | Rosters disagree beside a crash loop | [Fixed](memberships/renewals-omit-a-loading-room.md) | Seed 815041 |
+| K18 | A ghost after a lost lease and a slow load | [Fixed](../decisions/checking/seed-campaign.md#three-seeds-of-release-04) | Seed 810026 |
 | K19 | A leaver in the first roster after a heal | [Fixed](overload/outdated-additions.md) for a request that follows the heal. [Open](../../test/known-issues/leaver-listed-after-a-heal) for one that precedes it | |
 | K20 | A paused write adds a leaver | [Open, with a test](../../test/known-issues/paused-write-adds-a-leaver) | SDKs of 0.2 are now refused |
 | K21 | A stale replica's answer releases a held addition | [Fixed](overload/outdated-additions.md) | |
@@ -92,7 +92,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K84 | A sudden packet limit starts a lasting overload | [Open, with a test](../../test/known-issues/sudden-packet-limit) | |
 | K85 | A hung lookup of the mark's subdomain delays a dial | [Open, no test](../decisions/failures/known-limits.md) | |
 | K86 | A pause ends a call whose token has expired | [Open, with a test](../../test/known-issues/expired-token-ends-a-call) | |
-| K87 | Wrongful leaves after losses of a majority | [Open, no test](../decisions/checking/seed-campaign.md) | Seeds 810011 and 936002 |
+| K87 | Wrongful leaves after losses of a majority | [Traced](../decisions/checking/seed-campaign.md#three-seeds-of-release-04) | The promises allow the rejoin of seed 810011. Seed 936002 is K75 |
 | K88 | Quiet calls exceed the CPU | [Open, with a test](../../test/known-issues/quiet-calls-exceed-the-cpu) | |
 | K89 | Slow resumes mute senders | [Open, with a test](../../test/known-issues/slow-resumes-mute-senders) | |
 | K90 | A key arrives after its switch | [Open, with a test](../../test/known-issues/key-arrives-after-its-switch) | |

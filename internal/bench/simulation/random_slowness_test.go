@@ -9,27 +9,18 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/check"
 )
 
-// latenessRules are broken by a server that is too slow for its inputs, which is a known issue. It must keep every other rule.
-var latenessRules = []check.Rule{
-	check.RuleJoinNotReplicated, check.RuleLeaveNotReplicated, check.RuleNotMirrored, check.RuleSilentMemberKept,
-	check.RuleMemberMissing, check.RuleDepartedMemberKept, check.RuleRosterUnavailable,
-	check.RuleJoinIncomplete, check.RuleJoinLate, check.RuleKeyMissing, check.RuleFrameUndecryptable, check.RuleFrameWithheld, check.RuleUnmuteLate,
-}
-
 func TestSlowMachineSchedules(t *testing.T) { simulateSlowSeeds(t, WithinCapacity) }
 
-func TestOverloadedMachineSchedules(t *testing.T) {
-	simulateSlowSeeds(t, BeyondCapacity, latenessRules...)
-}
+func TestOverloadedMachineSchedules(t *testing.T) { simulateSlowSeeds(t, BeyondCapacity) }
 
-func simulateSlowSeeds(t *testing.T, slownessRange SlownessRange, ignoredRules ...check.Rule) {
+func simulateSlowSeeds(t *testing.T, slownessRange SlownessRange) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+getReducedSeedCount(); seed++ {
-		simulateSlowSeed(t, seed, slownessRange, ignoredRules...)
+		simulateSlowSeed(t, seed, slownessRange)
 	}
 }
 
-func simulateSlowSeed(t *testing.T, seed int64, slownessRange SlownessRange, ignoredRules ...check.Rule) {
+func simulateSlowSeed(t *testing.T, seed int64, slownessRange SlownessRange) {
 	t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 		s := GenerateScenario(seed, []Profile{SeveralNodes, SeveralNodes, SingleDisk}[seed%3])
 		AddLobbies(s)
@@ -43,7 +34,7 @@ func simulateSlowSeed(t *testing.T, seed int64, slownessRange SlownessRange, ign
 			defer injector.Wait()
 			defer cancel()
 			f.OnStart = func(*check.Timeline) { injector.Go(func() { f.InjectSlowFaults(ctx, faults) }) }
-			if f.verifyScenario(s, ignoredRules...); f.Failed() {
+			if f.verifyScenario(s); f.Failed() {
 				for _, fault := range faults {
 					f.Log(fault)
 				}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
@@ -463,4 +464,39 @@ func TestBareMajorityAgreesInTimeOnTheMembersOfADeadPeer(t *testing.T) {
 					{"at_s": 20, "kind": "kill", "servers": [1], "for_s": 40}]}`, downtimeSeconds))
 		})
 	}
+}
+
+// P3: server B refuses the renewals from before its start. Server C must then hide the member too, although it hears server A in another room.
+func TestPeersAgreeOnAServerThatRenewsOnlyOtherRooms(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, c := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverC, "c")
+		f.waitUntil(5*time.Second, f.verifyCall(a, b, c))
+		f.Servers[serverA].Crash()
+		time.Sleep(time.Second)
+		f.restartServer(serverB, nil)
+		synctest.Wait() // Server B has read loadDuration.
+		f.loadDuration = time.Minute
+		f.requireNoError(f.Servers[serverA].Start())
+		startedAt := time.Now()
+		f.waitUntil(limits.ConvergenceTimeout, func() error {
+			response, err := f.newRoomClient(serverA, creatorName).CreateRoom(f.Context(), &pb.CreateRoomRequest{JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC})
+			f.roomID = response.GetRoomId()
+			return err
+		})
+		f.join(serverB, "otherB")
+		f.join(serverC, "otherC")
+		time.Sleep(time.Until(startedAt.Add(limits.ConvergenceTimeout)))
+		if isOnB, isOnC := slices.Contains(b.listRoster(), a.id), slices.Contains(c.listRoster(), a.id); isOnB != isOnC {
+			f.Errorf("is_listed is %t on a device of server B and %t on one of server C, expected the same", isOnB, isOnC)
+		}
+	})
+}
+
+// P3: leases fire in a cut and are lost with the disk, and a crash follows the restore. No smaller script has shown this seed's ghost.
+func TestDeviceGainsNoLeaverAfterALostLeaseACrashAndASlowLoad(t *testing.T) {
+	s := GenerateScenario(810026, SingleDisk)
+	AddLobbies(s)
+	AddDeviceNodes(s)
+	AddSpeeches(s)
+	simulateScenarioWith(t, s, Options{LoadDuration: 3700 * time.Millisecond})
 }

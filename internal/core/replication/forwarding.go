@@ -23,6 +23,9 @@ const MaxForwardingAge = limits.RosterFreshness - time.Second
 // P3: forwardingDelay or the bootstrap + 4 s + the refusal's transit < limits.ConvergenceTimeout.
 const maxHistoryWait = 4 * time.Second
 
+// maxOmission is how long a server's renewals may omit a room before it counts as silent there. A new leader adopts a shared room within 4 s (P8).
+const maxOmission = 6 * time.Second
+
 // forwardedRenewal is an origin's renewal that a third server has passed on. It applies between dueAt and expiresAt, once this
 // server has the origin's events up to watermarks.
 type forwardedRenewal struct {
@@ -42,6 +45,11 @@ type forwardedRenewal struct {
 // this server shows. That ends by itself when the entries of a dead server expire.
 func (m *Machine) scheduleForwarding() {
 	for _, recipient := range m.peers {
+		for o := range recipient.detached {
+			if o.isOmitted() && m.canForward(o) {
+				m.compareRoom(o.Room) // Its other servers may hear o, and so ask for nothing.
+			}
+		}
 		for name := range recipient.unreachableOrigins {
 			unreachable := m.peers[name]
 			if unreachable == nil || unreachable == m.self {
@@ -74,17 +82,22 @@ func (m *Machine) expireEarly(o *Origin) {
 	o.Entries.ExpireEarly()
 }
 
-// isSilent reports whether the entries of p, whose last renewal in a room is renewedAt, may expire early. Those of a server whose
+// isSilent reports whether the entries of o, whose last renewal is renewedAt, may expire early. Those of a server whose
 // renewals are only late may not (P6).
-func (p *Peer) isSilent(renewedAt, now clock.Time) bool {
-	return p.isCutOff && now.Sub(max(p.ConfirmedAt, renewedAt)) > limits.RosterFreshness
+func (o *Origin) isSilent(renewedAt, now clock.Time) bool {
+	return o.Peer.isCutOff && now.Sub(max(o.Peer.ConfirmedAt, renewedAt)) > limits.RosterFreshness || o.isOmitted()
+}
+
+// isOmitted reports whether the server of o renews other rooms, but has not summarised this one, as during a long load.
+func (o *Origin) isOmitted() bool {
+	return !o.hasStated && o.Peer.ConfirmedAt.Sub(o.Entries.GetLatestRenewalTime()) > maxOmission
 }
 
 // hasUnservableEntries reports whether this server shows entries of o that it got by a checkpoint, and can get the
 // history below it neither from o nor from another server. No peer can fetch those entries from here, so the rosters
 // agree only if this server hides them too, and refuses the older ones that a peer forwards.
 func (m *Machine) hasUnservableEntries(o *Origin) bool {
-	return o.Peer.isSilent(o.Entries.GetRenewedAt(), m.now) && !o.Streams.IsComplete() && !slices.ContainsFunc(o.Room.ListRemoteOrigins(), func(source *Origin) bool {
+	return o.isSilent(o.Entries.GetRenewedAt(), m.now) && !o.Streams.IsComplete() && !slices.ContainsFunc(o.Room.ListRemoteOrigins(), func(source *Origin) bool {
 		return source != o && slices.ContainsFunc(source.offers, func(offer historyOffer) bool { return offer.stream.Origin == o.Peer.Name })
 	})
 }
@@ -102,11 +115,8 @@ type forwardedRenewalCache map[*Origin]*pb.ForwardedRenewal
 func (m *Machine) listForwardedRenewals(recipient *Origin, cache forwardedRenewalCache) (renewals []*pb.ForwardedRenewal) {
 	p := recipient.Peer
 	mayBeStarting := recipient.IsParticipant && m.lacksRenewals(p) && (p.ConfirmedAt < p.linkedAt || p.hasHiddenAbsentEntry)
-	if len(p.unreachableOrigins) == 0 && !mayBeStarting {
-		return nil
-	}
 	for _, o := range recipient.Room.ListRemoteOrigins() {
-		isLacking := p.unreachableOrigins[o.Peer.Name] || mayBeStarting && o != recipient && m.lacksRenewals(o.Peer)
+		isLacking := p.unreachableOrigins[o.Peer.Name] || o != recipient && (mayBeStarting && m.lacksRenewals(o.Peer) || recipient.IsParticipant && o.isOmitted())
 		if isLacking && m.canForward(o) {
 			if cache[o] == nil {
 				cache[o] = o.newForwardedRenewal()
@@ -134,7 +144,8 @@ func (o *Origin) newForwardedRenewal() *pb.ForwardedRenewal {
 // handleForwardedRenewal handles a forwarded renewal whose signature has been verified.
 func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.ForwardedRenewal, watermarks map[string][]stream.Watermark, dating clock.Dating) {
 	r, name := forwarder.Room, renewal.SignedRenewal.Origin
-	if p := m.peers[name]; p == nil || !forwarder.IsParticipant || !m.lacksRenewals(p) || !m.options.Directory.IsActive(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
+	isOmitted := r.FindOrigin(name) != nil && r.FindOrigin(name) != r.Own && r.FindOrigin(name).isOmitted()
+	if p := m.peers[name]; p == nil || !forwarder.IsParticipant || !m.lacksRenewals(p) && !isOmitted || !m.options.Directory.IsActive(name) || len(renewal.MembershipPrefixes) > limits.MaxCallSize {
 		return
 	}
 	o := m.EnsureOrigin(r, name)

@@ -68,7 +68,7 @@ func (m *Machine) handleRefusedOrigins(sender *Origin, names []string) {
 	}
 	for _, name := range names[:min(len(names), limits.MaxServerCount)] {
 		o := r.FindOrigin(name)
-		if o != nil && o != r.Own && o.Entries.CountShown() > 0 && o.Peer.isSilent(o.Entries.GetLatestRenewalTime(), m.now) {
+		if o != nil && o != r.Own && o.Entries.CountShown() > 0 && o.isSilent(o.Entries.GetLatestRenewalTime(), m.now) {
 			o.refusedAt = m.now
 			m.expireEarly(o)
 		}

@@ -51,3 +51,4 @@
 - [A server that entered a room after a crash disagreed on the roster](entering-server-lacks-members.md)
 - [A joiner that moved to another node lacked a cut-off server's members for over 10 s](moved-joiner-lacks-cut-off-members.md)
 - [A crash loop with a storm of resumes in each run kept silent devices](storms-keep-a-silent-device.md)
+- [Servers disagreed on the members of a peer that renewed only its other rooms](renewals-omit-a-loading-room.md)

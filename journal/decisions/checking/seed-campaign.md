@@ -133,6 +133,15 @@ One seed of all 33 schedules costs about 115 core-seconds, and one of `TestNodeS
 | Coincident 814002 | `key_used_after_leave`, also at 0b833afd | A wipe came 28 ms after a ban's commit, before any server or device had it, and the device resumed. That is [a stated limit](../../../test/known-issues/short-outage-loses-a-removal). With device latencies of at most 25 ms instead of 30, the seed passes. |
 | Low thresholds 815041 | `rosters_disagree` for 15 s, in 3 of 32 repetitions, one of them at 0b833afd | **Not traced.** The home server was in a crash loop with slow loads. A server that started meanwhile lacked one member, which two others showed until 96 s. |
 
+### Three seeds of release 0.4
+
+| Seed | Method | Result |
+| --- | --- | --- |
+| Low thresholds 815041 | A log of each forwarded renewal and refusal | [Fixed](../../bugs/memberships/renewals-omit-a-loading-room.md) |
+| Low thresholds 810026 | 80 repetitions passed at 0b833afd. With one fixed duration for each load, 5 of 13 durations had the ghost there | A device of the restarted server added the unresumed member when its room had loaded. With loads of 3.7 s that happens in 3 of 5 runs of release 0.4, and in 0 of 20 now, probably because [such a member is unproven](../failures/addition-age.md). Twelve smaller scripts missed it, so `TestDeviceGainsNoLeaverAfterALostLeaseACrashAndASlowLoad` plays the seed |
+| Overlapping 810011 | The log | The election depended on the rolled-back node, so the server restored from its mirrors. That is a disk loss with an outage of 32 s, after which the promises allow a rejoin |
+| Slow takeover 936002 | The scenario, since it did not fail again | A stalled device's node is killed, which is [K75](../../../test/known-issues/blocked-device-loses-its-node) |
+
 ## Injected load delays
 
 Seed 8 of `TestLowThresholdSchedules` failed about one run in ten with `P3.member_missing`, once schedules drew past members. That schedule delays each step of a load by up to 100 ms, and a room with
