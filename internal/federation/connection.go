@@ -12,6 +12,7 @@ import (
 	"math/big"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -63,6 +64,19 @@ func (c *connection) discardUnsent() {
 }
 
 type lingeringSocket interface{ SetLinger(seconds int) error }
+
+// getInputSilence is tcp.Conn.GetInputSilence for the socket below all wrappers, if it has that method.
+func getInputSilence(socket net.Conn) (silence time.Duration, isKnown bool) {
+	switch socket := socket.(type) {
+	case *connection:
+		return getInputSilence(socket.socket)
+	case *peekedSocket:
+		return getInputSilence(socket.Conn)
+	case interface{ GetInputSilence() (time.Duration, bool) }:
+		return socket.GetInputSilence()
+	}
+	return 0, false
+}
 
 func (c *connection) writeMessage(message proto.Message) error {
 	_, err := c.Write(appendControl(nil, message))

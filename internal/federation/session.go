@@ -216,6 +216,12 @@ func (s *session) checkTimers(now clock.Time, isRequired, hasStalled bool) error
 	if isRequired {
 		s.lastRequiredAt = now
 	}
+	if s.getSilence(now) >= deadSilence {
+		// In a starved process, the reader can wait for a thread while these timers run.
+		if silence, isKnown := getInputSilence(s.reading); isKnown {
+			s.silenceStart = max(s.silenceStart, now.Add(-silence))
+		}
+	}
 	if silence := s.getSilence(now); silence >= deadSilence {
 		return fmt.Errorf("%w: nothing received for %v", errSilent, silence.Round(tickInterval))
 	}

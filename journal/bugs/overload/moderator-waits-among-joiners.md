@@ -23,4 +23,9 @@ With both fixes, two runs had none, and a new connection was answered within 1.9
 ## What remains
 
 In those two runs, a restriction was answered as in force but unsaved, and its repetitions succeeded only after 9.7 and 20.6 s. In the second, the starved process twice closed its link to its only mirror as silent.
+A link now asks the kernel before it closes, and unread data ends its silence (`TestLinkWithUnreadInputIsNotSilent`). That the reader had waited for a thread is inferred: one further run had no such close.
+
+That run had a mirror with a tenth of a core beside 1,400 updates a second. Ten bans were in force at once and saved after 13.3 s, with no link lost. A mirror stores its log in order, and the write quorum needed that one.
+P1 allows the wait, since the answer states it.
+
 The server cannot tell a moderator from other API clients before the handshake, so more than 30 new connections a second still delay it.
