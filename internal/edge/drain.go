@@ -42,18 +42,15 @@ func (e *Edge) DrainConnections(ctx context.Context, maxDuration time.Duration, 
 // ShedConnections closes the newest connections: as many as the budget could take back within interval, and at least the share that minShedShare
 // gives. Where packets are short, closing all at once loses half the closes, and lowers the budget of every node that shares the link.
 func (e *Edge) ShedConnections(interval time.Duration, cause error) {
-	e.shedSessions(e.listSessions(), interval, cause)
-}
-
-// shedSessions returns the sessions that it has closed.
-func (e *Edge) shedSessions(sessions []*session, interval time.Duration, cause error) (closed []*session) {
-	affordableCount := e.options.Budget.GetStatus().Rate * interval.Seconds() / budget.ResumePacketCount
-	count := int(math.Ceil(max(affordableCount, minShedShare*(interval.Seconds()/minShedInterval.Seconds())*float64(len(sessions)))))
-	closed = sessions[max(len(sessions)-count, 0):]
-	for _, open := range closed {
+	for _, open := range e.selectShedSessions(e.listSessions(), interval) {
 		open.closeConnection(cause)
 	}
-	return closed
+}
+
+func (e *Edge) selectShedSessions(sessions []*session, interval time.Duration) []*session {
+	affordableCount := e.options.Budget.GetStatus().Rate * interval.Seconds() / budget.ResumePacketCount
+	count := int(math.Ceil(max(affordableCount, minShedShare*(interval.Seconds()/minShedInterval.Seconds())*float64(len(sessions)))))
+	return sessions[max(len(sessions)-count, 0):]
 }
 
 // GetLoad returns the number of connections, and whether their writes wait or joins are shed.

@@ -7,10 +7,15 @@ import (
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxEvictionCount allows for one return through a load balancer that has yet to notice the node's unreadiness.
-const maxEvictionCount = 2
+const (
+	// maxEvictionCount allows for one return through a load balancer that has yet to notice the node's unreadiness.
+	maxEvictionCount = 2
+	// moveRetryDelay outlasts a device's timeout of a move.
+	moveRetryDelay = limits.HandshakeSpacing + time.Second
+)
 
 // Evacuation sends away the devices of an edge that is slow, but works. A device that keeps returning reaches no other node, and
 // would lose its lease if each of its connections were closed (P6). The zero value is ready for use by one goroutine.
@@ -20,12 +25,13 @@ type evictedDevice struct{ userID, deviceID string }
 
 type eviction struct {
 	count int
-	// seenAt is when the device last had a session.
-	seenAt clock.Time
+	// seenAt is when the device last had a session, and retryAt the end of its move.
+	seenAt, retryAt clock.Time
 }
 
-// ShedConnections is Edge.ShedConnections, but spares each device whose connections it has closed maxEvictionCount times.
-// It forgets a device after limits.LeaseDelay without a session.
+// ShedConnections is Edge.ShedConnections, but asks each member to move, so that it keeps its connection until it has another (P5).
+// That costs a large call no more than a close does. It spares a device after maxEvictionCount attempts, and forgets it
+// after limits.LeaseDelay without a session.
 func (v *Evacuation) ShedConnections(e *Edge, interval time.Duration, cause error) {
 	if v.evictions == nil {
 		v.evictions = map[evictedDevice]eviction{}
@@ -34,14 +40,29 @@ func (v *Evacuation) ShedConnections(e *Edge, interval time.Duration, cause erro
 	maps.DeleteFunc(v.evictions, func(_ evictedDevice, past eviction) bool { return now.Sub(past.seenAt) > limits.LeaseDelay })
 	sessions := slices.DeleteFunc(e.listSessions(), func(open *session) bool {
 		device := evictedDevice{open.userID, open.deviceID}
-		isSpared := v.evictions[device].count >= maxEvictionCount
+		past := v.evictions[device]
+		isSpared := past.count >= maxEvictionCount || now < past.retryAt
 		if isSpared {
-			v.evictions[device] = eviction{maxEvictionCount, now}
+			past.seenAt = now
+			v.evictions[device] = past
 		}
 		return isSpared
 	})
-	for _, closed := range e.shedSessions(sessions, interval, cause) {
-		device := evictedDevice{closed.userID, closed.deviceID}
-		v.evictions[device] = eviction{v.evictions[device].count + 1, now}
+	for _, open := range e.selectShedSessions(sessions, interval) {
+		device := evictedDevice{open.userID, open.deviceID}
+		next := eviction{count: v.evictions[device].count + 1, seenAt: now}
+		if open.hasMembership() {
+			open.Send(&pb.ServerMessage{Body: &pb.ServerMessage_MoveRequest{MoveRequest: &pb.MoveRequest{}}}, 0)
+			next.retryAt = now.Add(moveRetryDelay)
+		} else {
+			open.closeConnection(cause)
+		}
+		v.evictions[device] = next
 	}
+}
+
+func (s *session) hasMembership() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.outbox != nil
 }

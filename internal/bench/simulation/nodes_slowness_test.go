@@ -111,6 +111,23 @@ func TestStarvedNodeKeepsADeviceThatReachesNoOther(t *testing.T) {
 	})
 }
 
+// P5: the other nodes drop the dials of the device, so a close would leave it without a connection for seconds.
+func TestEvacuationMutesNoDeviceThatReachesNoOtherNode(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		for index := range 128 { // A busy leader would move nobody of such a call.
+			f.startDevice(deviceOptions{nodeIndex: 1 + index%2, id: fmt.Sprint("listener", index), isListener: true}).waitJoined()
+		}
+		resident := f.startDevice(deviceOptions{nodeIndex: 1, id: "resident"}).waitJoined()
+		members := append(slices.Clone(f.devices), resident)
+		f.waitUntil(5*time.Second, func() error { return verifyMedia(members, members) })
+		f.Network.Cut(resident.hostName, f.nodes[0].Name)
+		f.Network.Cut(resident.hostName, f.nodes[2].Name)
+		defer f.nodes[1].BeginSlowness(starvation)()
+		f.requireThroughout(limits.LeaseDelay, func() error { return errors.Join(resident.verifyResumed(), verifyMedia(members, members)) })
+		f.requireNoError(f.verifyProblem(f.nodes[2], "its machine gives it too little CPU time", f.nodes[1]))
+	})
+}
+
 func TestLeaderWithASlowDiskYields(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		f.startSteadyWrites()

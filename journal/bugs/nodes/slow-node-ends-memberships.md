@@ -17,9 +17,11 @@ The leases of 76 of its 170 devices expired (P6). Before the evacuation existed,
 | Also passing the budget | 0 | 346 | 28 s |
 | The same, beside other load on its three cores | 0 | 615 | Until the repair |
 
-**What remains.** Some of those devices are muted for 15 s or more, until all have returned twice. Behind a load balancer without affinity or health check, three slow nodes of five muted a few for 12 s.
-A move, which opens the new connection first, would avoid that, but exists only for small calls.
+**A second fix.** Some of those devices were still muted for 15 s or more, until all had returned twice. The node now asks its members to move, which keeps the old connection until the new one works.
+On real processes, a follower that ran for 15 ms in every 315 lost no connection, and 193 devices had moved within 10 s. That run had no load balancer.
 
-**Cost.** A device that returns twice by chance stays on the slow node, until its own heartbeats time out.
+I first spared calls of over 128 members, as a busy leader does, since their senders then repeat their keys. A close has that cost too.
 
-**Tests.** `TestStarvedNodeKeepsADeviceThatReachesNoOther`, `TestMarkedConnectionPassesTheBudgetOfAnEvacuatingNode`.
+**Cost.** A device whose two attempts fail stays on the slow node, until its own heartbeats time out.
+
+**Tests.** `TestEvacuationMutesNoDeviceThatReachesNoOtherNode`, `TestStarvedNodeKeepsADeviceThatReachesNoOther`, `TestMarkedConnectionPassesTheBudgetOfAnEvacuatingNode`.

@@ -7,7 +7,7 @@ A model that wrote neither [prepared rooms](../failures/prepared-rooms.md) nor [
 | Find | Age | State |
 | --- | --- | --- |
 | [A snapshot reported an expired member as departed](../../bugs/sdks/snapshot-reports-an-expired-member-as-departed.md) | Older than these changes | Fixed in both SDKs |
-| [A slow node ended the memberships of devices that reached no other node](../../bugs/nodes/slow-node-ends-memberships.md) | New | The memberships stay. Their senders are still muted for a while |
+| [A slow node ended the memberships of devices that reached no other node](../../bugs/nodes/slow-node-ends-memberships.md) | New | Fixed |
 
 ## Runs
 
@@ -37,7 +37,6 @@ Four silent devices stayed for over 30 s, up to 38 s in the three printed cases.
 
 - **A wiped node joins repeatedly under a leader with a slow disk.** In seed 20007 of `TestSlowMachineSchedules`, seen once, a leader with an fsync of 0.73 s removed and added it for 10 s, and listed a peer's join after 5.4 s.
   By reading, `advanceJoin` gives up its group whenever the leader is briefly unreachable, and the next attempt has a new node ID. That is [fixed](../../bugs/nodes/joining-node-redraws-its-id.md).
-- A slow node could ask its devices to move instead of closing them, which would mute nobody.
 - A leader with an fsync of 800 ms kept leading for 20 s, since the other voters had been slow half a minute before. Joins took 1.7 s.
 - The benchmark's checker does not treat `UNSPECIFIED` as final, since the SDKs of 0.4 still give it.
 - Not run: `WatchEvents` across a takeover, browsers on a slow node, and a starved node beside nodes of 0.4.
