@@ -76,7 +76,7 @@ type Options struct {
 	Store          *store.Store
 	Mirror         Mirror
 	// GetLogDepth is nil, or mirror.Mirror.GetDepth.
-	GetLogDepth func() uint64
+	GetLogDepth func() (depth uint64, isAcknowledged bool)
 	// HasOtherNodes is set if another node takes over when this one stalls.
 	HasOtherNodes bool
 	// InheritedLeases is the previous leader's after a failover, and otherwise nil. The store must then have every event of the earlier runs.

@@ -124,6 +124,11 @@ func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
 		return stored != logged.Value
 	})
 	record.GuestLinks = slices.DeleteFunc(record.GuestLinks, func(link *pb.GuestLinkRecord) bool {
+		if store.IsLinkTombstone(link) {
+			isStored, readError := store.GuestRows{Store: f.store}.HasLinkTombstone(link)
+			err = errors.Join(err, readError)
+			return !isStored
+		}
 		stored, readError := store.GuestRows{Store: f.store}.FindLink(link.RoomId, link.LinkId)
 		err = errors.Join(err, readError)
 		return stored == nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -57,7 +58,7 @@ func summarizeQuarantine(payloads [][]byte) (*pb.GetQuarantineResponse, error) {
 			summary.UserIds = append(summary.UserIds, rule.UserId)
 		}
 		for _, link := range record.GuestLinks {
-			if link.IsRevoked {
+			if link.IsRevoked && !store.IsLinkTombstone(link) {
 				summary.Writes = append(summary.Writes, fmt.Sprintf("revocation of guest link %s of %s", link.LinkId, link.RoomId))
 				summary.RoomIds = append(summary.RoomIds, link.RoomId)
 			}

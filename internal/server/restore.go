@@ -30,6 +30,16 @@ func (s *server) openMarker() *marker.Marker {
 	return opened
 }
 
+// outdateMarkerForStandby covers a server of one node with several addresses. The others are those of standbys, which may have
+// served since this machine's last process (O14).
+func outdateMarkerForStandby(s *server) {
+	listed, _ := s.Directory.Get().GetServer(s.Config.ServerName)
+	if s.nodes == nil && len(listed.OtherAddresses) > 0 && s.Marker.GetPosition().Index > 0 {
+		s.Logger.Info("the directory lists a standby, which may have served meanwhile, so this start waits for a quorum of mirrors")
+		s.Marker.MarkOutdated()
+	}
+}
+
 // describeRestoreWait returns a suffix for the reason why a server is unready. current is nil between runs.
 func describeRestoreWait(current *run) string {
 	if current != nil {

@@ -154,6 +154,7 @@ func (s *server) serve(ctx context.Context) error {
 		s.Marker = s.openMarker()
 		defer s.Marker.Close()
 	}
+	outdateMarkerForStandby(s)
 	budgetOptions.Clock = s.Clock
 	packets := budget.New(budgetOptions)
 	registry := prometheus.NewRegistry()

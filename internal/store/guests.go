@@ -10,9 +10,15 @@ import (
 )
 
 const (
-	prefixGuestLink     = '{' // room hash, link ID: GuestLinkRecord
+	prefixGuestLink     = '{' // room hash, link ID: GuestLinkRecord. A tombstone has the hash of tombstoneNamespace and the room ID.
 	prefixKnockDecision = '|' // user hash, room hash: DecisionRecord
 )
+
+// tombstoneNamespace keeps the tombstones out of a room's links. No room ID begins with it.
+const tombstoneNamespace = "deleted "
+
+// IsLinkTombstone reports whether link only says that a link was deleted. It has no personal data.
+func IsLinkTombstone(link *pb.GuestLinkRecord) bool { return link.IsRevoked && link.CreatorId == "" }
 
 // GuestRows reads the guest links and the decisions on knocks.
 type GuestRows struct{ Store *Store }
@@ -26,9 +32,14 @@ func encodeKnockDecisionKey(userHash []byte, roomID string) []byte {
 	return slices.Concat([]byte{prefixKnockDecision}, userHash, room[:])
 }
 
-// PutGuestLink replaces the link with the same room and ID.
+// PutGuestLink replaces the link with the same room and ID. A tombstone deletes it.
 func (b *Batch) PutGuestLink(link *pb.GuestLinkRecord) {
-	b.putMessage(encodeGuestLinkKey(link.RoomId, link.LinkId), link)
+	key := encodeGuestLinkKey(link.RoomId, link.LinkId)
+	if IsLinkTombstone(link) {
+		b.deleteRow(key)
+		key = encodeGuestLinkKey(tombstoneNamespace+link.RoomId, link.LinkId)
+	}
+	b.putMessage(key, link)
 }
 
 // PutKnockDecision replaces the decision for the same user and room.
@@ -46,6 +57,12 @@ func (g GuestRows) FindLink(roomID, linkID string) (*pb.GuestLinkRecord, error) 
 	return findMessage(g.Store, encodeGuestLinkKey(roomID, linkID), &pb.GuestLinkRecord{})
 }
 
+// HasLinkTombstone reports whether the link with the room and ID of link was deleted.
+func (g GuestRows) HasLinkTombstone(link *pb.GuestLinkRecord) (bool, error) {
+	tombstone, err := g.FindLink(tombstoneNamespace+link.RoomId, link.LinkId)
+	return tombstone != nil, err
+}
+
 // ListLinks returns the links of a room.
 func (g GuestRows) ListLinks(roomID string) ([]*pb.GuestLinkRecord, error) {
 	return listMessages(g.Store, encodeGuestLinkKey(roomID, ""), &pb.GuestLinkRecord{})
@@ -61,9 +78,9 @@ func (g GuestRows) ListDecisions(user UserHash) ([]*pb.DecisionRecord, error) {
 	return listMessages(g.Store, append([]byte{prefixKnockDecision}, user[:]...), &pb.DecisionRecord{})
 }
 
-// DeleteExpired reads up to rowCount rows from cursor on, which is nil at first. It deletes the links and the decisions for which
-// isExpired holds, and returns the next cursor, or nil after the last row.
-func (g GuestRows) DeleteExpired(getBatch func() *Batch, cursor []byte, rowCount int, isExpired func(proto.Message) bool) (next []byte, err error) {
+// DeleteExpired reads up to rowCount rows from cursor on, which is nil at first. It deletes the links, tombstones and decisions for which
+// isExpired holds, and returns them, and the next cursor, which is nil after the last row.
+func (g GuestRows) DeleteExpired(getBatch func() *Batch, cursor []byte, rowCount int, isExpired func(proto.Message) bool) (deleted []proto.Message, next []byte, err error) {
 	if cursor == nil {
 		cursor = []byte{prefixGuestLink}
 	}
@@ -79,12 +96,12 @@ func (g GuestRows) DeleteExpired(getBatch func() *Batch, cursor []byte, rowCount
 		}
 		err := proto.Unmarshal(value, record)
 		if err == nil && isExpired(record) {
-			expiredKeys = append(expiredKeys, bytes.Clone(key))
+			expiredKeys, deleted = append(expiredKeys, bytes.Clone(key)), append(deleted, proto.Clone(record))
 		}
 		return true, err
 	})
 	for _, key := range expiredKeys {
 		getBatch().deleteRow(key)
 	}
-	return next, err
+	return deleted, next, err
 }

@@ -47,17 +47,26 @@ func (t *Table) ListDenials() (denials []*pb.AccessDenial) {
 	return denials
 }
 
-// DecideAccess writes the rule of a request.
-func (t *Table) DecideAccess(userID, deviceID string, isDenied bool) {
+// DecideAccess writes the rule of a request. markSaved may be called in a later iteration, once a write quorum of mirrors has that rule.
+func (t *Table) DecideAccess(userID, deviceID string, isDenied bool) (markSaved func()) {
 	key := accessKey{userID, deviceID}
 	history, wallTimeMs := decodeAccessHistory(t.accessRules[key]), t.options.Clock.WallTime().UnixMilli()
 	if t.options.GetLogDepth != nil {
-		history.logDepth = max(history.logDepth, t.options.GetLogDepth())
+		depth, isAcknowledged := t.options.GetLogDepth()
+		if history.logDepth = max(history.logDepth, depth); isAcknowledged {
+			history.acknowledgedDepth = history.logDepth
+		}
 	}
 	rule := history.addDecision(isDenied, wallTimeMs).encodeRule(key)
 	rule.LocalDecision = &pb.AccessDecision{Id: history.chooseID(wallTimeMs), LogDepth: history.logDepth}
 	t.storeAccessRule(rule)
 	t.logAccessRule(rule)
+	return func() {
+		if t.accessRules[key] == rule {
+			rule.LocalDecision.IsSaved = true
+			t.options.Pipeline.GetWrites().PutAccessRule(rule)
+		}
+	}
 }
 
 // ReplayAccessRule merges a rule of an earlier run into the present one.
@@ -73,14 +82,13 @@ func (t *Table) ReplayAccessRule(replayed *pb.AccessRule) {
 	if isLocalDecisionLater(current, replayedHistory) {
 		if merged.IsDenied != current.IsDenied {
 			merged = mergedHistory.addDecision(current.IsDenied, t.options.Clock.WallTime().UnixMilli()).encodeRule(key)
-			t.unloggedKeys[key] = true
 		}
-		merged.LocalDecision = current.LocalDecision
+		merged.LocalDecision, t.unloggedKeys[key] = current.LocalDecision, true
 	}
 	t.storeAccessRule(merged)
 }
 
-// MarkReplayed logs the decisions that the replay has repeated, so that they also prevail in a later replay.
+// MarkReplayed logs the decisions that have prevailed in the replay, so that they also prevail in a later replay.
 func (t *Table) MarkReplayed() {
 	for key := range t.unloggedKeys {
 		t.logAccessRule(t.accessRules[key])
@@ -89,10 +97,11 @@ func (t *Table) MarkReplayed() {
 }
 
 // isLocalDecisionLater reports whether a request decided current, which may be nil, after the store had lost replayed. Otherwise
-// that rule follows current, or this store was itself lost for a time. A restore suggests the latter, and only a denial then stays in force.
+// that rule follows current, or this store was itself lost for a time. A denial stays in force in either case. A reinstatement that
+// was saved is known to every later run, unless an operator has accepted its loss in a restore.
 func isLocalDecisionLater(current *pb.AccessRule, replayed accessHistory) bool {
 	local := current.GetLocalDecision()
-	return local != nil && !replayed.knowsDecision(local) && (current.IsDenied || !replayed.isAfterRestore(local.LogDepth))
+	return local != nil && !replayed.knowsDecision(local) && (current.IsDenied || local.IsSaved && !hasRestoreBetween(local.LogDepth, replayed.logDepth))
 }
 
 func (t *Table) logAccessRule(rule *pb.AccessRule) {

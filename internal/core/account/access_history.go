@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -16,18 +17,19 @@ const maxReplacedIDCount = 1024
 type accessHistory struct {
 	revision, replacedThroughID int64
 	denialIDs, replacedIDs      []int64
-	logDepth                    uint64
+	logDepth, acknowledgedDepth uint64
 }
 
 // decodeAccessHistory accepts a nil rule. A rule of version 0.2 does not say what its writer knew; its revision is a date.
 func decodeAccessHistory(rule *pb.AccessRule) accessHistory {
-	switch {
-	case rule == nil:
+	if rule == nil {
 		return accessHistory{}
-	case rule.ReplacedThroughId != nil:
-		return accessHistory{rule.Revision, rule.GetReplacedThroughId(), rule.DenialIds, rule.ReplacedIds, rule.LogDepth}
 	}
-	history := accessHistory{revision: rule.Revision, replacedThroughID: rule.Revision - 1, logDepth: rule.LogDepth}
+	acknowledgedDepth := *cmp.Or(rule.AcknowledgedLogDepth, &rule.LogDepth)
+	if rule.ReplacedThroughId != nil {
+		return accessHistory{rule.Revision, rule.GetReplacedThroughId(), rule.DenialIds, rule.ReplacedIds, rule.LogDepth, acknowledgedDepth}
+	}
+	history := accessHistory{revision: rule.Revision, replacedThroughID: rule.Revision - 1, logDepth: rule.LogDepth, acknowledgedDepth: acknowledgedDepth}
 	if rule.IsDenied {
 		history.denialIDs = []int64{rule.Revision}
 	}
@@ -35,10 +37,14 @@ func decodeAccessHistory(rule *pb.AccessRule) accessHistory {
 }
 
 func (h accessHistory) encodeRule(key accessKey) *pb.AccessRule {
-	return &pb.AccessRule{
+	rule := &pb.AccessRule{
 		UserId: key.userID, DeviceId: key.deviceID, IsDenied: len(h.denialIDs) > 0, Revision: h.revision,
 		DenialIds: h.denialIDs, ReplacedIds: h.replacedIDs, ReplacedThroughId: &h.replacedThroughID, LogDepth: h.logDepth,
 	}
+	if h.acknowledgedDepth != h.logDepth {
+		rule.AcknowledgedLogDepth = &h.acknowledgedDepth
+	}
+	return rule
 }
 
 // getLegacyDenialID returns the only ID that an unreplaced denial of version 0.2 can have in h.
@@ -68,9 +74,9 @@ func (h accessHistory) addDecision(isDenied bool, wallTimeMs int64) accessHistor
 	return h.mergeHistory(added)
 }
 
-// isAfterRestore reports whether a restore lies between a rule at logDepth and h.
-func (h accessHistory) isAfterRestore(logDepth uint64) bool {
-	return logDepth != 0 && mirror.GetRestoreEpoch(h.logDepth) > mirror.GetRestoreEpoch(logDepth)
+// hasRestoreBetween reports whether a restore follows a rule at earlierDepth, and precedes one at laterDepth.
+func hasRestoreBetween(earlierDepth, laterDepth uint64) bool {
+	return earlierDepth != 0 && mirror.GetRestoreEpoch(laterDepth) > mirror.GetRestoreEpoch(earlierDepth)
 }
 
 // knowsDecision reports whether a writer of h has replaced decision. Version 0.2 can have done so only in a deeper segment.
@@ -82,16 +88,17 @@ func (h accessHistory) knowsDecision(decision *pb.AccessDecision) bool {
 }
 
 // mergeHistory returns the union of h and other, without the denials that either has replaced. A decision after a restore
-// replaces all those before it, known or not.
+// replaces all those before it, known or not, unless the original may still have been saving decisions beside the restored copy.
 func (h accessHistory) mergeHistory(other accessHistory) accessHistory {
 	switch {
-	case h.isAfterRestore(other.logDepth):
+	case hasRestoreBetween(other.logDepth, h.acknowledgedDepth):
 		other = other.replaceAllExcept(h.denialIDs)
-	case other.isAfterRestore(h.logDepth):
+	case hasRestoreBetween(h.logDepth, other.acknowledgedDepth):
 		h = h.replaceAllExcept(other.denialIDs)
 	}
 	merged := accessHistory{
-		revision: max(h.revision, other.revision), replacedThroughID: max(h.replacedThroughID, other.replacedThroughID), logDepth: max(h.logDepth, other.logDepth),
+		revision: max(h.revision, other.revision), replacedThroughID: max(h.replacedThroughID, other.replacedThroughID),
+		logDepth: max(h.logDepth, other.logDepth), acknowledgedDepth: max(h.acknowledgedDepth, other.acknowledgedDepth),
 	}
 	merged.replacedIDs = merged.listUnreplacedIDs(h.replacedIDs, other.replacedIDs)
 	merged.denialIDs = merged.listUnreplacedIDs(h.listSurvivingDenials(other), other.listSurvivingDenials(h))

@@ -11,8 +11,8 @@ import (
 type Options struct {
 	*loopstate.State
 	MaxRoomsPerUser int
-	// GetLogDepth is nil, or returns the AccessRule.LogDepth of a new decision.
-	GetLogDepth func() uint64
+	// GetLogDepth is nil, or returns the AccessRule.LogDepth of a new decision, and whether that counts as its AcknowledgedLogDepth.
+	GetLogDepth func() (depth uint64, isAcknowledged bool)
 	// EnforceAccess follows each change of a user's rules.
 	EnforceAccess func(userID string)
 }

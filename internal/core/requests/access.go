@@ -15,11 +15,9 @@ import (
 
 // SetAccess suspends a local user or revokes one device, or lifts that.
 func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.Receipt, error) {
-	if request.IsDenied {
-		ctx = s.describeDenial(request.UserId, request.DeviceId).attachTo(ctx)
-	}
 	var result *pb.ModerationResult
-	receipt, err := s.commitRequest(ctx, func() (_ *event.Event, err error) {
+	var saveCallbacks []func()
+	change := func() (_ *event.Event, err error) {
 		if err := s.rooms.Deferred.RequireNone(); err != nil {
 			return nil, err
 		}
@@ -30,11 +28,25 @@ func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (
 		for _, userID := range result.UserIds {
 			s.rooms.Calls.EndExcludedMembershipsOf(userID)
 			previousCount := s.countPermittedMemberships(userID)
-			s.rooms.Accounts.DecideAccess(userID, request.DeviceId, request.IsDenied)
+			saveCallbacks = append(saveCallbacks, s.rooms.Accounts.DecideAccess(userID, request.DeviceId, request.IsDenied))
 			result.EndedMembershipCount += uint32(max(previousCount-s.countPermittedMemberships(userID), 0))
 		}
 		return nil, nil
-	})
+	}
+	if request.IsDenied {
+		receipt, err := s.commitRequest(s.describeDenial(request.UserId, request.DeviceId).attachTo(ctx), change)
+		return attachResult(receipt, result), err
+	}
+	receipt, missingMirrors, err := s.host.WriteToQuorum(ctx, func(finish func(*event.Event, error)) { finish(change()) })
+	if err == nil && len(missingMirrors) == 0 {
+		// If this fails, a lost denial outlasts the reinstatement, as it does after the loss of the disk.
+		_ = s.host.Read(context.WithoutCancel(ctx), func() error {
+			for _, markSaved := range saveCallbacks {
+				markSaved()
+			}
+			return nil
+		})
+	}
 	return attachResult(receipt, result), err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -63,8 +64,13 @@ func (g *GuestRecords) CommitExpiry(link *pb.GuestLinkRecord) {
 	}
 }
 
-// isObsolete reports whether a stored link or decision may be deleted. A link stays while the tokens of its guests last. The wall clock
-// deletes no usable record that has a reading, since it may be corrected.
+// newTombstone returns the row that replaces an obsolete link. Release 0.4 replays it as a link that is revoked and expired.
+func (g *GuestRecords) newTombstone(link *pb.GuestLinkRecord) *pb.GuestLinkRecord {
+	return &pb.GuestLinkRecord{RoomId: link.RoomId, LinkId: link.LinkId, IsRevoked: true, CreatedElapsedUs: g.readElapsedClock()}
+}
+
+// isObsolete reports whether a stored link, tombstone or decision may be deleted. A link stays while the tokens of its guests last. A tombstone
+// or a refusal outlasts the right that it has replaced. The wall clock deletes no usable record that has a reading, since it may be corrected.
 func (g *GuestRecords) isObsolete(record proto.Message) bool {
 	isOlder := func(startUs int64, lifetime time.Duration, endMs int64) bool {
 		return startUs != 0 && g.getAge(startUs) >= lifetime || startUs == 0 && g.getWallTimeMs() >= endMs
@@ -72,7 +78,10 @@ func (g *GuestRecords) isObsolete(record proto.Message) bool {
 	link, isLink := record.(*pb.GuestLinkRecord)
 	if !isLink {
 		decision := record.(*pb.DecisionRecord)
-		return isOlder(decision.DecidedElapsedUs, getDecisionLifetime(decision), decision.ExpiresAtMs)
+		return isOlder(decision.DecidedElapsedUs, limits.AdmissionLifetime, decision.ExpiresAtMs+(limits.AdmissionLifetime-getDecisionLifetime(decision)).Milliseconds())
+	}
+	if store.IsLinkTombstone(link) {
+		return g.getAge(link.CreatedElapsedUs) >= limits.MaxGuestLinkLifetime
 	}
 	obsoleteAtMs := link.ExpiresAtMs + limits.GuestTokenLifetime.Milliseconds()
 	return link.IsRevoked && g.getWallTimeMs() >= obsoleteAtMs ||

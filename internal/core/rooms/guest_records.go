@@ -19,7 +19,8 @@ const (
 )
 
 // GuestRecords stores and logs this server's guest links, and the decisions on its users' knocks. A replay in
-// any order undoes no revocation, no later decision, and no use of a link that has a token.
+// any order undoes no revocation, no later decision, and no use of a link that has a token. A compaction keeps only the records of stored rows, so
+// the row that ends a right stays for as long as a backup's or a mirror's older copy of that right could be valid.
 type GuestRecords struct {
 	table       *Table
 	sweepCursor []byte
@@ -53,10 +54,14 @@ func (g *GuestRecords) CommitLink(link *pb.GuestLinkRecord) {
 		g.writerID = rand.Uint64() | 1 //nolint:gosec // It only has to differ between runs.
 	}
 	link.WriterId, link.Revision = g.writerID, link.Revision+1
+	g.writeLink(link)
+	g.table.ApplyWrites()
+}
+
+func (g *GuestRecords) writeLink(link *pb.GuestLinkRecord) {
 	g.table.GetWrites().PutGuestLink(link)
 	record := g.table.GetLogRecord(proto.Size(link))
 	record.GuestLinks = append(record.GuestLinks, link)
-	g.table.ApplyWrites()
 }
 
 // FindDecision returns the decision on the last knock of the local user userID, or nil if there is none or it has expired.
@@ -94,6 +99,16 @@ func (g *GuestRecords) CommitDecisions(roomID string, controlParents [][]byte, d
 	g.table.ApplyWrites()
 }
 
+// GetNewestDecisionMs returns the greatest DecidedAtMs of the local user userID, which a clock that was ahead may have put after now.
+func (g *GuestRecords) GetNewestDecisionMs(userID string) (newestMs int64) {
+	decisions, err := g.getRows().ListDecisions(store.HashUserID(userID))
+	g.table.CheckStore(err)
+	for _, decision := range decisions {
+		newestMs = max(newestMs, decision.DecidedAtMs)
+	}
+	return newestMs
+}
+
 // EraseDecisions deletes the decisions that erasure covers, also from the log.
 func (g *GuestRecords) EraseDecisions(erasure *pb.Erasure) {
 	decisions, err := g.getRows().ListDecisions(store.UserHash(erasure.UserHash))
@@ -110,8 +125,11 @@ func (g *GuestRecords) EraseDecisions(erasure *pb.Erasure) {
 // replayRecord must follow the replay of the record's erasures.
 func (g *GuestRecords) replayRecord(record *pb.LogRecord) {
 	for _, link := range record.GuestLinks {
-		stored := g.FindLink(link.RoomId, link.LinkId)
-		if stored != nil {
+		isDeleted, err := g.getRows().HasLinkTombstone(link)
+		if g.table.CheckStore(err); isDeleted {
+			continue
+		}
+		if stored := g.FindLink(link.RoomId, link.LinkId); stored != nil && !store.IsLinkTombstone(link) {
 			link.MinUseCount = max(link.MinUseCount, stored.MinUseCount)
 			if link.WriterId != stored.WriterId || link.Revision <= stored.Revision {
 				link.MinUseCount = max(link.MinUseCount, stored.UseCount)
@@ -128,8 +146,7 @@ func (g *GuestRecords) replayRecord(record *pb.LogRecord) {
 		g.table.ApplyWrites()
 	}
 	for _, decision := range record.KnockDecisions {
-		if g.getWallTimeMs() < decision.ExpiresAtMs+limits.AdmissionLifetime.Milliseconds() && // It may replace an admission that lasts longer.
-			decision.DecidedAtMs > g.readDecision(decision.UserHash, decision.RoomId).GetDecidedAtMs() &&
+		if decision.DecidedAtMs > g.readDecision(decision.UserHash, decision.RoomId).GetDecidedAtMs() &&
 			decision.DecidedAtMs >= g.table.Erasures.FindOwnByHash(store.UserHash(decision.UserHash)).GetBeforeMs() {
 			g.table.GetWrites().PutKnockDecision(decision)
 			g.table.ApplyWrites()
@@ -150,8 +167,13 @@ func (g *GuestRecords) sweepExpired() {
 	if t.Now < g.nextSweepAt || !t.Recovery.IsServing() {
 		return
 	}
-	next, err := g.getRows().DeleteExpired(t.GetWrites, g.sweepCursor, guestSweepRowCount, g.isObsolete)
+	deleted, next, err := g.getRows().DeleteExpired(t.GetWrites, g.sweepCursor, guestSweepRowCount, g.isObsolete)
 	t.CheckStore(err)
+	for _, record := range deleted {
+		if link, isLink := record.(*pb.GuestLinkRecord); isLink && !store.IsLinkTombstone(link) {
+			g.writeLink(g.newTombstone(link))
+		}
+	}
 	t.ApplyWrites()
 	if g.sweepCursor = next; next == nil {
 		g.nextSweepAt = t.Now.Add(guestSweepInterval)

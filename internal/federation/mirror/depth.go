@@ -11,14 +11,17 @@ const (
 // GetRestoreEpoch returns a number that only a restore raises. Of two branches, the one with the higher number is the later.
 func GetRestoreEpoch(depth uint64) uint64 { return depth / restoreDepthGap }
 
-// GetDepth returns the greatest depth in the log, including that of the next Append.
-func (m *Mirror) GetDepth() uint64 {
+// GetDepth returns the greatest depth in the log, including that of the next Append. isAcknowledged says that a read quorum has
+// records of this run, so that no other copy of the server reaches a write quorum without learning of it.
+func (m *Mirror) GetDepth() (depth uint64, isAcknowledged bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	set, neededCount := m.getReadQuorum()
+	isAcknowledged = countNames(set.ServerNames, func(name string) bool { return m.mirroredCounts[name] > 0 }) >= neededCount
 	if m.log.current.RecordCount == 0 {
-		return m.log.getNextDepth()
+		return m.log.getNextDepth(), isAcknowledged
 	}
-	return max(m.log.currentHeader.depth, m.log.getNextDepth()-1)
+	return max(m.log.currentHeader.depth, m.log.getNextDepth()-1), isAcknowledged
 }
 
 func (l *ownLog) getNextDepth() uint64 {

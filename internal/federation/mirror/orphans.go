@@ -113,7 +113,8 @@ func (w *returnWriter) stageRun(batch *store.Batch, run *pb.MirrorRun) error {
 	if w.recordCount == 0 {
 		batch.DeleteSet(store.ReturnedRecords) // An earlier transfer may have failed.
 		rand.Read(w.incarnation[:])
-		payloads = slices.Insert(payloads, 0, wire.Encode(&pb.MirrorSegmentHeader{Depth: w.GetDepth() + 1, StartedAtUnixUs: w.options.Clock.WallTime().UnixMicro()}))
+		depth, _ := w.GetDepth()
+		payloads = slices.Insert(payloads, 0, wire.Encode(&pb.MirrorSegmentHeader{Depth: depth + 1, StartedAtUnixUs: w.options.Clock.WallTime().UnixMicro()}))
 	}
 	sealed, sealer := &pb.MirrorRun{Incarnation: w.incarnation[:], FirstIndex: w.recordCount}, w.newSealer(w.incarnation)
 	for _, payload := range payloads {

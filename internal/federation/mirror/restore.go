@@ -154,8 +154,8 @@ func (m *Mirror) CheckRecovery() error {
 		return fmt.Errorf("the database is missing or old, and the server waits for the copy of its log on %s, which may have acknowledged records such as bans; "+
 			"if that copy is gone for good, run %s%s", names, command, firstStart)
 	case len(silent) > 0:
-		return fmt.Errorf("after a reboot or an upgrade the disk may be an old snapshot, so the server waits for the copy of its log on %d of %s; "+
-			"if this is the first start, the disk was not rolled back, or those copies are gone for good, run %s", neededCount, strings.Join(awaited, ", "), command)
+		return fmt.Errorf("after a reboot or an upgrade the disk may be an old snapshot, or a standby may have served, so the server waits for the copy of its log on %d of %s; "+
+			"if this is the first start, the disk is current, or those copies are gone for good, run %s", neededCount, strings.Join(awaited, ", "), command)
 	case len(awaited) > 0:
 		return fmt.Errorf("the database is missing or old, and the server is fetching its log from %s", strings.Join(awaited, ", "))
 	case m.needsRestore && m.isRestoreEmpty():

@@ -98,6 +98,13 @@ func (m *Marker) IsOutdated() bool {
 	return m.isOutdated
 }
 
+// MarkOutdated makes IsOutdated true until the next SetPosition.
+func (m *Marker) MarkOutdated() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isOutdated = true
+}
+
 // Close leaves the file for the next process.
 func (m *Marker) Close() {
 	m.mutex.Lock()

@@ -1,5 +1,8 @@
 # Bugs: disks, mirrors and restores
 
+- [An earlier reinstatement undid a saved suspension](older-reinstatement-undoes-a-suspension.md)
+- [A standby's second start served without saved bans](reused-standby-serves-without-bans.md)
+- [A restore returned a revoked link or an ended admission](restore-revives-a-revoked-link.md)
 - [A restart after `accept-loss` waited for the same mirror again](accepted-loss-forgotten.md)
 - [A server with new mirrors served an empty database](empty-restore.md)
 - [After a restore, a device was told that its user had been removed from the room](expiry-before-a-restored-join.md)

@@ -1,5 +1,6 @@
 # Bugs: attendance, expiry and erasure
 
+- [An erasure kept a knock's decision that a fast clock had dated](erasure-keeps-a-future-dated-knock.md)
 - [Refusals told any member who had attended](api-attendance-leak.md)
 - [A history just after an entry omitted stays](api-history-after-entry.md)
 - [An arrival kept the time of a clock that had been corrected](arrival-keeps-a-corrected-clock.md)

@@ -53,3 +53,4 @@
 | [ranking-two-copies](ranking-two-copies.md) | A duplicate proof is judged by the logs as they are now |
 | [dial-sweep](dial-sweep.md) | A device without a connection dials every URL within 5 s |
 | [addition-age](addition-age.md) | A reader gains a member only on evidence that is under 5 s old at the write |
+| [endings-in-old-copies](endings-in-old-copies.md) | A backup, a stale mirror or a standby undoes no saved restriction |

@@ -3424,9 +3424,11 @@ type AccessRule struct {
 	ReplacedIds []int64 `protobuf:"varint,7,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
 	// A denial of version 0.2 up to this ID counts as replaced too, and so does any denial once replaced_ids is full.
 	ReplacedThroughId *int64 `protobuf:"varint,8,opt,name=replaced_through_id,json=replacedThroughId,proto3,oneof" json:"replaced_through_id,omitempty"`
-	// The depth of the log when the rule was decided, or 0 if that is unknown. A restore skips depths, and a rule that
-	// follows it replaces all that precede it.
+	// The depth of the log when the rule was decided, or 0 if that is unknown. A restore skips depths.
 	LogDepth uint64 `protobuf:"varint,9,opt,name=log_depth,json=logDepth,proto3" json:"log_depth,omitempty"`
+	// The greatest log_depth of a decision whose run a read quorum of mirrors had acknowledged, unless that is log_depth. The rule
+	// replaces all that precede a restore up to this depth.
+	AcknowledgedLogDepth *uint64 `protobuf:"varint,440,opt,name=acknowledged_log_depth,json=acknowledgedLogDepth,proto3,oneof" json:"acknowledged_log_depth,omitempty"`
 	// Set while is_denied is from a request that this store has committed. A replay ignores it.
 	LocalDecision *AccessDecision `protobuf:"bytes,10,opt,name=local_decision,json=localDecision,proto3" json:"local_decision,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3519,6 +3521,13 @@ func (x *AccessRule) GetLogDepth() uint64 {
 	return 0
 }
 
+func (x *AccessRule) GetAcknowledgedLogDepth() uint64 {
+	if x != nil && x.AcknowledgedLogDepth != nil {
+		return *x.AcknowledgedLogDepth
+	}
+	return 0
+}
+
 func (x *AccessRule) GetLocalDecision() *AccessDecision {
 	if x != nil {
 		return x.LocalDecision
@@ -3530,8 +3539,10 @@ func (x *AccessRule) GetLocalDecision() *AccessDecision {
 type AccessDecision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of a reinstatement is chosen like that of a denial, and is in replaced_ids.
-	Id            int64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	LogDepth      uint64 `protobuf:"varint,2,opt,name=log_depth,json=logDepth,proto3" json:"log_depth,omitempty"`
+	Id       int64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	LogDepth uint64 `protobuf:"varint,2,opt,name=log_depth,json=logDepth,proto3" json:"log_depth,omitempty"`
+	// Set for a reinstatement that a write quorum of mirrors had when its request was answered.
+	IsSaved       bool `protobuf:"varint,440,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3578,6 +3589,13 @@ func (x *AccessDecision) GetLogDepth() uint64 {
 		return x.LogDepth
 	}
 	return 0
+}
+
+func (x *AccessDecision) GetIsSaved() bool {
+	if x != nil {
+		return x.IsSaved
+	}
+	return false
 }
 
 var File_rollcall_v1_replication_proto protoreflect.FileDescriptor
@@ -3849,7 +3867,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\auser_id\x18\x03 \x01(\tR\x06userId\x12#\n" +
 	"\rdevice_marker\x18\x04 \x01(\x06R\fdeviceMarker\x122\n" +
 	"\aremoval\x18\x05 \x01(\v2\x18.rollcall.v1.LastRemovalR\aremoval\x12\x1b\n" +
-	"\tis_remote\x18\x0f \x01(\bR\bisRemote\"\xf1\x02\n" +
+	"\tis_remote\x18\x0f \x01(\bR\bisRemote\"\xc8\x03\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
@@ -3860,13 +3878,16 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"denial_ids\x18\x06 \x03(\x03R\tdenialIds\x12!\n" +
 	"\freplaced_ids\x18\a \x03(\x03R\vreplacedIds\x123\n" +
 	"\x13replaced_through_id\x18\b \x01(\x03H\x00R\x11replacedThroughId\x88\x01\x01\x12\x1b\n" +
-	"\tlog_depth\x18\t \x01(\x04R\blogDepth\x12B\n" +
+	"\tlog_depth\x18\t \x01(\x04R\blogDepth\x12:\n" +
+	"\x16acknowledged_log_depth\x18\xb8\x03 \x01(\x04H\x01R\x14acknowledgedLogDepth\x88\x01\x01\x12B\n" +
 	"\x0elocal_decision\x18\n" +
 	" \x01(\v2\x1b.rollcall.v1.AccessDecisionR\rlocalDecisionB\x16\n" +
-	"\x14_replaced_through_idJ\x04\b\x05\x10\x06\"=\n" +
+	"\x14_replaced_through_idB\x19\n" +
+	"\x17_acknowledged_log_depthJ\x04\b\x05\x10\x06\"Y\n" +
 	"\x0eAccessDecision\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1b\n" +
-	"\tlog_depth\x18\x02 \x01(\x04R\blogDepthB\xab\x01\n" +
+	"\tlog_depth\x18\x02 \x01(\x04R\blogDepth\x12\x1a\n" +
+	"\bis_saved\x18\xb8\x03 \x01(\bR\aisSavedB\xab\x01\n" +
 	"\x0fcom.rollcall.v1B\x10ReplicationProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
