@@ -106,18 +106,6 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 	return d, nil
 }
 
-// watchShedding reports the shedding of the present join or rejoin, for which the SDK has no hook.
-func (d *device) watchShedding() {
-	for state := range d.sdk.WatchState(d.call.driver.ctx) {
-		if state.Phase != client.Joining {
-			break
-		}
-		if isShedding(state.Err) {
-			d.recordNow(record{kind: recordJoinDeferral})
-		}
-	}
-}
-
 // watchFirstJoin reports the shedding and a refusal of the first join.
 func (d *device) watchFirstJoin() {
 	d.watchShedding()

@@ -1,8 +1,10 @@
 package driver
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/rollcall/rollcall/client"
 )
@@ -16,6 +18,28 @@ const minOverloadingLoad, pairsPerLoadUnit = 500, 50
 func isShedding(err error) bool {
 	refusal, isRefusal := errors.AsType[*client.ServerError](err)
 	return isRefusal && refusal.RetryAfter > 0 && strings.Contains(refusal.Message, "overloaded")
+}
+
+// hintPollInterval is the greatest delay of a hint that repeats the previous one, which is no change of the SDK's state.
+const hintPollInterval = time.Second
+
+// watchShedding reports each retry hint for overload of the present join or rejoin, for which the SDK has no hook.
+func (d *device) watchShedding() {
+	var lastHint error
+	for isJoining := true; isJoining && d.call.driver.ctx.Err() == nil; {
+		ctx, cancel := context.WithTimeout(d.call.driver.ctx, hintPollInterval)
+		isJoining = false
+		for state := range d.sdk.WatchState(ctx) {
+			if isJoining = state.Phase == client.Joining; !isJoining {
+				break
+			}
+			if isShedding(state.Err) && state.Err != lastHint { //nolint:errorlint // Each answer is a new value.
+				lastHint = state.Err
+				d.recordNow(record{kind: recordJoinDeferral})
+			}
+		}
+		cancel()
+	}
 }
 
 // newOverloadTest returns check.TimelineOptions.MayBeOverloaded, which relies on the plan and the environment, and on no server.

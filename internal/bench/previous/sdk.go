@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/driver"
@@ -28,7 +29,7 @@ func startPreviousSDK(options client.Options, roomID string, joinOptions client.
 		return nil, err
 	}
 	call, err := sdkClient.StartJoin(roomID, previous.JoinOptions{IsSender: joinOptions.IsSender, PrefersSummary: joinOptions.PrefersSummary, Observer: adaptObserver(joinOptions.Observer)})
-	return previousCall{call}, err
+	return previousCall{call, &sync.Map{}}, err
 }
 
 func adaptObserver(observer *client.Observer) *previous.Observer {
@@ -63,12 +64,21 @@ func adaptObserver(observer *client.Observer) *previous.Observer {
 	}
 }
 
-type previousCall struct{ *previous.Call }
+type previousCall struct {
+	*previous.Call
+	// refusals has one converted error for each *previous.ServerError of a state, since the driver tells answers apart by identity.
+	refusals *sync.Map
+}
 
 func (c previousCall) WatchState(ctx context.Context) iter.Seq[client.State] {
 	return func(yield func(client.State) bool) {
 		for state := range c.Call.WatchState(ctx) {
-			if !yield(client.State{Phase: client.Phase(state.Phase), Err: convertError(state.Err)}) {
+			err := convertError(state.Err)
+			if refusal, isRefusal := errors.AsType[*previous.ServerError](state.Err); isRefusal {
+				converted, _ := c.refusals.LoadOrStore(refusal, err)
+				err = converted.(error)
+			}
+			if !yield(client.State{Phase: client.Phase(state.Phase), Err: err}) {
 				return
 			}
 		}

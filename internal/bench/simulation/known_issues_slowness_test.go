@@ -18,3 +18,7 @@ func TestSlowEventLoopKeepsUpWithItsPeers(t *testing.T) {
 func TestJoinsInTheLeastWindowsCompleteInTime(t *testing.T) {
 	simulateSlowSeed(t, 4000, BeyondCapacity)
 }
+
+func TestResumesOnASlowCoreCompleteInTime(t *testing.T) {
+	simulateSlowSeed(t, 300479, BeyondCapacity)
+}

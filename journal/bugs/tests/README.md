@@ -14,3 +14,4 @@
 - [The gateway wrote private fields of `tls.Conn`](unsafe-writes-into-tls.md)
 - [A report passed promises that it had not checked](unchecked-promises-pass.md)
 - [The checker fell behind a call of 20,000 under faults](checker-falls-behind.md)
+- [The driver saw only the first of several equal retry hints](repeated-hints-are-not-seen.md)

@@ -25,3 +25,16 @@ func TestSlowEventLoopKeepsEveryPromiseBesideFivePeers(t *testing.T) {
 		f.verifyScenario(s)
 	})
 }
+
+// The joins take the core 30 s, and most get several equal retry hints. The checker must see each, or it takes the overload for over.
+func TestShedJoinsOfALongStormAreNotLate(t *testing.T) {
+	s, err := scenario.Parse([]byte(`{"seed": 1, "duration_s": 50, "servers": {"count": 1},
+		"call_groups": [{"count": 60, "devices": 2, "phases": [{"at_s": 2, "action": "join", "over_s": 1}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	simulate(t, Options{Seed: s.Seed, ServerCount: s.Servers.Count, Scenario: s}, func(f *fixture) {
+		defer f.Servers[serverA].BeginSlowness(Slowness{JoinDuration: 250 * time.Millisecond})()
+		f.verifyScenario(s)
+	})
+}
