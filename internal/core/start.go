@@ -77,6 +77,7 @@ func (e *Engine) adoptRoomGroup(queue lane, rooms []preload.Room) error {
 	for index := range rooms {
 		if room := &rooms[index]; room.Graph == nil && !e.hasStopped() {
 			room.Graph, room.Stored, errs[index] = e.graphs.LoadInline(reader, room.ID)
+			e.rooms.Deferred.PrepareLoaded(room)
 		} else {
 			room.Graph = nil // Adopt takes the preloaded one.
 		}
@@ -85,7 +86,7 @@ func (e *Engine) adoptRoomGroup(queue lane, rooms []preload.Room) error {
 	for start := 0; start < len(rooms); {
 		runCount, _, err := e.submitGroup(task{lane: queue, needsCommit: true}, len(rooms)-start, func(index int) error {
 			if room, err := &rooms[start+index], errs[start+index]; room.Graph != nil || err != nil {
-				e.rooms.Deferred.AdoptLoaded(room.ID, room.Graph, room.Stored, err)
+				e.rooms.Deferred.AdoptLoaded(room, err)
 			} else {
 				e.rooms.Deferred.Adopt(room.ID)
 			}

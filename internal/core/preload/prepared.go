@@ -79,17 +79,25 @@ func (p *preparer) discardPrepared(rooms Rooms, room *Room) {
 	room.Prepared, room.joinRecords, room.isLocal = nil, nil, false
 }
 
-// prepareRoom discards the graph if its pages cannot be read.
-func (p *preparer) prepareRoom(rooms Rooms, room *Room) {
-	delete(p.dueTimes, room)
-	prepared := &Prepared{Origins: groupEntries(p.serverName, room.Stored.LiveEntries)}
-	if !graph.Inspect(room.Graph, func() { prepared.Review = p.review(room.Graph, prepared.Origins) }) {
+// PrepareEntries sets room.Prepared, except for its Memberships. If the pages of room.Graph cannot be read, it discards that instead.
+func PrepareEntries(room *Room, serverName string, review ReviewFunc) {
+	prepared := &Prepared{Origins: groupEntries(serverName, room.Stored.LiveEntries)}
+	if graph.Inspect(room.Graph, func() { prepared.Review = review(room.Graph, prepared.Origins) }) {
+		room.Prepared = prepared
+	} else {
 		room.Graph = nil
 		room.discardGraph()
+	}
+}
+
+func (p *preparer) prepareRoom(rooms Rooms, room *Room) {
+	delete(p.dueTimes, room)
+	if PrepareEntries(room, p.serverName, p.review); room.Graph == nil {
 		return
 	}
+	prepared := room.Prepared
 	own := prepared.Origins[0].Entries
-	room.Prepared, room.joinRecords = prepared, make([]*pb.JoinRecord, len(own))
+	room.joinRecords = make([]*pb.JoinRecord, len(own))
 	for index := range own {
 		room.joinRecords[index], p.roomsByMembership[own[index].ID] = rooms.JoinRecords.Take(own[index].ID), room
 	}

@@ -199,17 +199,25 @@ func (d *DeferredRooms) CountRemoteEntries(roomID string) int {
 // Adopt registers a deferred room, or starts its load in the background. It ignores any other room.
 func (d *DeferredRooms) Adopt(roomID string) {
 	if deferred := d.rooms.ByID[roomID]; deferred != nil && deferred.Graph != nil {
-		d.AdoptLoaded(roomID, deferred.Graph, deferred.Stored, nil)
+		d.AdoptLoaded(deferred, nil)
 	} else if deferred != nil {
 		reader := d.table.Store.NewRoomReader()
 		defer reader.Close()
 		control, stored, err := d.table.Graphs.LoadInline(reader, roomID)
-		d.AdoptLoaded(roomID, control, stored, err)
+		d.AdoptLoaded(&preload.Room{ID: roomID, Graph: control, Stored: stored}, err)
+	}
+}
+
+// PrepareLoaded does the part of AdoptLoaded that needs no iteration.
+func (d *DeferredRooms) PrepareLoaded(loaded *preload.Room) {
+	if loaded.Graph != nil {
+		preload.PrepareEntries(loaded, d.table.ServerName, ReviewPreloaded)
 	}
 }
 
 // AdoptLoaded is Adopt with a result of graph.Pool.LoadInline, which it discards if the room is no longer deferred.
-func (d *DeferredRooms) AdoptLoaded(roomID string, control *graph.Graph, stored store.Room, loadErr error) {
+func (d *DeferredRooms) AdoptLoaded(loaded *preload.Room, loadErr error) {
+	roomID, control := loaded.ID, loaded.Graph
 	t, deferred := d.table, d.rooms.ByID[roomID]
 	if deferred == nil {
 		if control != nil {
@@ -226,7 +234,10 @@ func (d *DeferredRooms) AdoptLoaded(roomID string, control *graph.Graph, stored 
 	d.hasUnpublishedRoom, d.unpublishedCount = true, d.unpublishedCount+1
 	switch {
 	case control != nil:
-		adopted := t.addRoom(roomID, stored, control, deferred.Prepared)
+		if loaded != deferred && loaded.Prepared != nil {
+			prepareMemberships(t, loaded.Prepared)
+		}
+		adopted := t.addRoom(roomID, loaded.Stored, control, loaded.Prepared)
 		continueListing(adopted, deferred)
 		adopted.continueEarlierRun()
 		if t.waiting[roomID] != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // ReviewPreloaded is a preload.ReviewFunc. It applies the rules of a loaded room, but has no Table. So it leaves guests, admissions
@@ -45,6 +46,16 @@ func ReviewPreloaded(control *graph.Graph, origins []preload.PreparedOrigin) (re
 func isAdmittedByState(r *Room, entry *roster.Entry) bool {
 	return !event.IsGuestUserID(entry.UserID) && entry.Content.Admission == nil && !r.GetState().HasRetainedBan(entry.UserID) &&
 		!(exclusionRules{r}).isExcluded(entry) && r.GetExclusion(entry) == notExcluded
+}
+
+// prepareMemberships completes a result of preload.PrepareEntries.
+func prepareMemberships(t *Table, prepared *preload.Prepared) {
+	own := prepared.Origins[0].Entries
+	records := make([]*pb.JoinRecord, len(own))
+	for index := range own {
+		records[index] = CallHost{t}.FindJoinRecord(own[index].ID)
+	}
+	prepared.Memberships = call.PrepareMemberships(own, records)
 }
 
 // addPreparedEntries replaces applyEntry for the live entries of r, and takes ownership of prepared.

@@ -23,3 +23,15 @@ The last two runs above also broke P3 and P5, and each removed one live device. 
 and five of them removed live devices. One of those had a build that logged each dial and resume. Its server was ready after 0.7 s, and ended its grace period after 22.7 s, once resumes had been under 100 a second for 7 s.
 The three removed devices that were traced had each completed a WebSocket upgrade, and then been too starved to send `Hello` within the server's 10 s. Their own timers ran up to 8 s late.
 So that run shows devices that did not run, and no fault of the server. The two single removals at a lag of 7 s did not recur.
+
+## The city scenarios
+
+A model developer compared the reattachments of each second with the machines' counters, in three runs with 3,800 to 5,500 unplanned reconnections. The reports had no reasons, so these causes are inferred from the times.
+
+| Run | Reattachments | Meanwhile |
+| --- | --- | --- |
+| `city-cut`, seeds 20107 and 20112 | 2,472 and 1,384, from 7 to 9 s after the partition | That is when the shared calls rotate without the other servers' members. The followers retransmitted up to 26,000 segments a second, in the second run without any stolen CPU time |
+| The first of them | 1,051 at the heal | Two followers retransmitted 17,000 a second |
+| `city-restarts`, seed 20111 | About 3,200 from 120 to 127 s | One follower's host took 37 to 55% of its CPU time, and it retransmitted up to 21,000 a second |
+
+So bursts of lost packets are a cause besides [the failover's disconnection of moved devices](../nodes/failover-disconnects-a-moved-device.md), and about half of the count is not placed. A report now counts these reconnections by time, node and the SDK's error.

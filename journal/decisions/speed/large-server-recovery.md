@@ -25,10 +25,10 @@ The *short run* has the load of `city-cut` for 215 s. All five nodes are killed 
 | | `city-restarts`, 20108 | 3 | **1,564**: [a stream after a failover lacked members](../../bugs/nodes/stream-after-a-failover-lacks-members.md) |
 | | `peak`, 20109 | 2 | 0 |
 | 4, release 0.4 | Short, 20110 | 4 | **5.9 million** after the return, and at least 15 after the restart |
-| 5, 787582b9 | `city-restarts`, 20111 | 10 | **2,515** missing keys and frames, 10 to 15 s after the restart of all nodes. **Not traced, and open** |
+| 5, 787582b9 | `city-restarts`, 20111 | 10 | **2,515** missing keys and frames, 10 to 15 s after the restart of all nodes. [Traced later](resume-window.md) |
 | | `city-cut`, 20112 | 4 | 0 |
 
-Unplanned reconnections were 4,331 and 3,775 in `city-cut`, and 60 and 5,480 in `city-restarts`. They are not traced. In the first, about 2,500 coincided with lost packets.
+Unplanned reconnections were 4,331 and 3,775 in `city-cut`, and 60 and 5,480 in `city-restarts`. About half [coincided with lost packets](../../bugs/overload/unplanned-reconnections.md#the-city-scenarios).
 
 ## The return after a lost uplink
 
@@ -61,7 +61,7 @@ So one loop on a machine that also serves a fifth of the devices stands in the w
 | 40bbf7f9, set 4, beside a peer that is cut off | 8 | 8 | 11 |
 | 787582b9, the same | 9 | 11 or more | 13.6 at most |
 
-**No gain over release 0.4 is shown,** and the target is 5 s. The last two rows are from `city-restarts`, whose start also waits for the peer that is cut off. 0.4 did not run that scenario here.
+**No gain over release 0.4 is shown,** and the target is 5 s. The last two rows are from `city-restarts`, where a peer is cut off. 0.4 did not run that scenario here.
 [The phases](return-of-a-large-server.md#the-phases-of-a-restart) are those of the third row.
 
 ## The failover of `site-loss`

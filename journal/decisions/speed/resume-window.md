@@ -34,3 +34,20 @@ A model reviewer objected that 25 edges would put 5 s at the core, hence the lim
 
 The queue of a link between nodes was one buffer, so the heartbeat after the first batch copied that batch again. That was 0.4 of the 1.0 CPU-seconds for which the leader held those links' locks. A large message now keeps its own buffer.
 Each start now logs the end of its load and of its catch-up with the event loop's time by lane, and each node logs the transfer and application of its first batch.
+
+## The load
+
+From the election to the first batch, a start is mostly one chain on the event loop. The goroutines that read the rooms now also [prepare](../failures/prepared-rooms.md) them, as a follower does.
+These are CPU-seconds of 25 starts of 600 shared rooms with six members each, in one process, twice in turn.
+
+| | Before | After |
+| --- | --- | --- |
+| The event loop: adoption | 0.42, 0.50 | 0.29, 0.25 |
+| The event loop: finalisations | 1.36, 1.63 | 1.00, 1.05 |
+| The readers | 2.00, 2.07 | 2.31, 2.41 |
+
+## Not built
+
+- **Rosters that reach the followers before the catch-up ends.** In the run without a violation, the first batch and its writes took about 3 s after readiness. That, or serving room by room, stands between this and the target of 5 s.
+- **One deadline for a start beside a [distant mirror](../../../test/known-issues/distant-mirror-delays-a-start).** In seed 10613 the mirrors' wait ended 8.6 s after the heal, and the first roster came 2 s after the catch-up. A clamp must thus shorten the wait
+  for a mirror that may have a join's only copy. Only a path's round trip can justify that, and a dial's duration also includes a slow host's own delay.
