@@ -141,7 +141,8 @@ func TestAcknowledgedJoinSurvivesPowerLoss(t *testing.T) {
 		a := f.servers["a"]
 		roomID := a.createRoom()
 		device := a.join("u", roomID)
-		if device.getView().lastReply.GetReceipt() == nil {
+		// A receipt that misses the snapshot's write waits 8 ms for another, which is longer than one viewDelay.
+		if time.Sleep(viewDelay); device.getView().lastReply.GetReceipt() == nil {
 			t.Fatal("the join was not acknowledged")
 		}
 		a.crash()
