@@ -79,3 +79,24 @@ func (e *Edge) ReportKeyLoss(serverName string) {
 		r.mutex.Unlock()
 	}
 }
+
+// RequestUnconfirmedKeys makes, for an attached member, the conditional request to all senders that its device makes after a snapshot.
+func (e *Edge) RequestUnconfirmedKeys(roomID string, prefix uint64) {
+	r := e.findRoom(roomID)
+	if r == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	own := r.outboxesByPrefix[prefix]
+	if own == nil || own.session == nil {
+		return
+	}
+	request := &pb.KeyRequest{IsConditional: true}
+	for _, row := range r.byHandle {
+		if row.member.isSender && row.prefix != prefix {
+			request.Members = append(request.Members, row.handle)
+		}
+	}
+	_ = own.routeRequest(request, e.options.Clock.Now()) // The device still asks at its first frame without a key.
+}

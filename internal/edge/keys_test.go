@@ -230,6 +230,18 @@ func TestRequestsAreMergedAndAConditionalOneNeedsAnUnconfirmedKey(t *testing.T) 
 	})
 }
 
+// P5: the key has no report, since it is in another node's outbox.
+func TestEdgeRequestsTheUnconfirmedKeysOfItsDevice(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		sender, recipient := c.addDevice("a"), c.addDevice("b")
+		sender.sendBundle(1, 0, recipient)
+		recipient.server.edge.RequestUnconfirmedKeys(testRoomID, recipient.id.GetPrefix())
+		if requests := sender.waitForView(time.Second).requests; len(requests) != 1 || !requests[0].IsConditional || !slices.Equal(requests[0].Members, sender.listHandles(recipient)) {
+			c.Errorf("requests = %v, expected one conditional one of the recipient", requests)
+		}
+	})
+}
+
 func TestRequestsToABackloggedServerAreDropped(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
 		requester, sender := c.addDevice("a"), c.addDevice("b")

@@ -15,6 +15,8 @@ const (
 	reconnectionTimeout = 2*limits.KeepAliveInterval + time.Second
 	// claimTimeout is how long a report waits for the first claim of a member. A sender can answer a join before that arrives.
 	claimTimeout = time.Second
+	// maxPromptHandover is the time from an attachment within which the device's own request for keys covers the end of a rival claim.
+	maxPromptHandover = 250 * time.Millisecond
 	// endedClaimLifetime is how long an ended claim tells a member that has left from one that is joining.
 	endedClaimLifetime = limits.LeaseDelay + limits.KeepAliveInterval
 )
@@ -58,8 +60,39 @@ func (r *Router) isReconnecting(best claim, receivedAt, now clock.Time) bool {
 	}
 }
 
-// applyClaim replaces the earlier claim of the same address.
-func (s *shard) applyClaim(from *Node, stated *pb.MemberClaim, attachedAt clock.Time) {
+// isRival reports whether other and this node have both had a member attached for too long. Routers may then have selected other, and
+// no copy is held of what goes to a connected outbox (P5).
+func (r *Router) isRival(other *Node, claims []claim, now clock.Time) bool {
+	var hasOwn, hasOther bool
+	for _, c := range claims {
+		if c.state == pb.ClaimState_CLAIM_STATE_ATTACHED {
+			hasOwn, hasOther = hasOwn || c.node == r.local && now.Sub(c.changedAt) > maxPromptHandover, hasOther || c.node == other
+		}
+	}
+	return hasOwn && hasOther && other != r.local
+}
+
+// reportRivalClaims follows the loss of closed.
+func (s *shard) reportRivalClaims(closed *Node) {
+	now, prefixesByRoom := s.router.options.Clock.Now(), map[string][]uint64{}
+	s.mutex.Lock()
+	for roomID, members := range s.claims {
+		for prefix, claims := range members {
+			if s.router.isRival(closed, claims, now) {
+				prefixesByRoom[roomID] = append(prefixesByRoom[roomID], prefix)
+			}
+		}
+	}
+	s.mutex.Unlock()
+	for roomID, prefixes := range prefixesByRoom {
+		for _, prefix := range prefixes {
+			s.router.options.ReportRivalClaim(roomID, prefix)
+		}
+	}
+}
+
+// applyClaim replaces the earlier claim of the same address, and reports whether that ends a rival claim.
+func (s *shard) applyClaim(from *Node, stated *pb.MemberClaim, attachedAt clock.Time) (hasEndedRival bool) {
 	now := s.router.options.Clock.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -68,9 +101,11 @@ func (s *shard) applyClaim(from *Node, stated *pb.MemberClaim, attachedAt clock.
 		members = map[uint64][]claim{}
 		s.claims[stated.RoomId] = members
 	}
+	hasEndedRival = stated.State != pb.ClaimState_CLAIM_STATE_ATTACHED && s.router.isRival(from, members[stated.Prefix], now)
 	others := slices.DeleteFunc(members[stated.Prefix], func(earlier claim) bool { return earlier.node.address == from.address })
 	members[stated.Prefix] = append(others, claim{node: from, attachedAt: attachedAt, changedAt: now, state: stated.State})
 	s.releaseMember(stated.RoomId, stated.Prefix)
+	return hasEndedRival
 }
 
 func (s *shard) appendLocalClaims(listed []*pb.MemberClaim) []*pb.MemberClaim {

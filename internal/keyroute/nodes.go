@@ -45,7 +45,9 @@ func (n *Node) HandleEnvelope(envelope *pb.KeyEnvelope, convertTime func(clock.T
 		n.reportSlot.Store(envelope.ReportSlot)
 	}
 	for _, stated := range envelope.Claims {
-		r.findShard(stated.RoomId).applyClaim(n, stated, convertTime(clock.Time(stated.AttachedAtUs)))
+		if r.findShard(stated.RoomId).applyClaim(n, stated, convertTime(clock.Time(stated.AttachedAtUs))) {
+			r.options.ReportRivalClaim(stated.RoomId, stated.Prefix)
+		}
 	}
 	n.outlet.applyAcknowledgements(envelope.AcknowledgedNumbers)
 	return DecodePayload(envelope.Payload, func(report *pb.KeyRouteMessage) error {
@@ -68,6 +70,7 @@ func (n *Node) Close() {
 	n.outlet.close()
 	for index := range r.shards {
 		r.shards[index].rerouteAwaitedParts(n)
+		r.shards[index].reportRivalClaims(n)
 	}
 }
 

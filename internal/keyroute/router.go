@@ -28,6 +28,8 @@ type RouterOptions struct {
 	Deliver func(serverName string, payload []byte, writtenAt clock.Time) error
 	// ReportLoss tells this node's edge that payloads for serverName were given up.
 	ReportLoss func(serverName string)
+	// ReportRivalClaim tells this node's edge that keys for a member which is attached there may have gone to another node's outbox.
+	ReportRivalClaim func(roomID string, prefix uint64)
 	// RequestKeyLink asks for a link of the kind DialedLink. It is repeated every second while there are payloads.
 	RequestKeyLink func(serverName string)
 	Clock          clock.Clock
@@ -40,7 +42,7 @@ type RouterOptions struct {
 // once those nodes have acknowledged their parts. Whatever a closed connection has not acknowledged is sent again, so a message
 // can arrive twice or out of order.
 //
-// No lock is held during a call of Deliver or ReportLoss, so the edge may hold its own during SetClaim.
+// No lock is held during a call of Deliver, ReportLoss or ReportRivalClaim, so the edge may hold its own during SetClaim.
 type Router struct {
 	options RouterOptions
 	// reports batches the merged reports.

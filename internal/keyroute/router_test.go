@@ -86,6 +86,8 @@ type testNode struct {
 	inboxMutex sync.Mutex
 	messages   []*pb.KeyRouteMessage
 	lossCount  int
+	// rivalNumbers has the arguments of ReportRivalClaim.
+	rivalNumbers []uint64
 }
 
 func (n *testNode) takeMessages() (messages []*pb.KeyRouteMessage) {
@@ -128,6 +130,11 @@ func (f *routerFixture) startNode(serverName, address string) *testNode {
 				n.messages = append(n.messages, proto.CloneOf(message))
 				return nil
 			})
+		},
+		ReportRivalClaim: func(_ string, prefix uint64) {
+			n.inboxMutex.Lock()
+			defer n.inboxMutex.Unlock()
+			n.rivalNumbers = append(n.rivalNumbers, prefix)
 		},
 		ReportLoss: func(string) {
 			n.inboxMutex.Lock()

@@ -37,8 +37,9 @@ func newKeyRoutes(s *server, registerer prometheus.Registerer) *keyRoutes {
 		Deliver: func(serverName string, payload []byte, writtenAt clock.Time) error {
 			return s.edge.HandleKeys(serverName, payload, writtenAt)
 		},
-		ReportLoss:     func(serverName string) { s.edge.ReportKeyLoss(serverName) },
-		RequestKeyLink: func(serverName string) { k.network.RequestLink(serverName) },
+		ReportLoss:       func(serverName string) { s.edge.ReportKeyLoss(serverName) },
+		ReportRivalClaim: func(roomID string, prefix uint64) { s.edge.RequestUnconfirmedKeys(roomID, prefix) },
+		RequestKeyLink:   func(serverName string) { k.network.RequestLink(serverName) },
 	})
 	k.network = federation.NewKeyNetwork(federation.Options{
 		ServerName: s.Config.ServerName, Version: s.Version, GetSigningKeys: s.listSigningKeys, Directory: s.Directory,

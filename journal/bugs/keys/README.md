@@ -17,3 +17,4 @@
 - [Devices were sent the addition of a member that had left](stale-additions.md)
 - [A busy key link never left its drain](key-link-never-leaves-its-drain.md)
 - [After a restart with a silent device, senders switched to a key that nobody had](switch-to-an-unsent-key.md)
+- [Keys stayed in the outbox of a node that their device had left](keys-in-a-rival-outbox.md)

@@ -35,6 +35,18 @@ A model reviewer objected that 25 edges would put 5 s at the core, hence the lim
 The queue of a link between nodes was one buffer, so the heartbeat after the first batch copied that batch again. That was 0.4 of the 1.0 CPU-seconds for which the leader held those links' locks. A large message now keeps its own buffer.
 Each start now logs the end of its load and of its catch-up with the event loop's time by lane, and each node logs the transfer and application of its first batch.
 
+## The next run
+
+Seed 30105 had the new window. 81 devices were absent at readiness, 91% had their rosters within 8 s, and the last after 13.2 s. It had 161 violations, on few devices.
+
+| Phase ends | Seconds | Limited by |
+| --- | --- | --- |
+| The election; the load | 0.4; 2.1 | The event loop was busy for 1.2 of the load's 1.65 s |
+| The catch-up | 4.4 | Its timeout for the peer that was cut off, since another node led. The loop was busy for 1.8 of the 2.3 s since the load |
+| The leader's edge has its rosters | 5.9 | 0.9 s to finalise and commit, and 0.5 to apply |
+| Three followers have theirs | 7.0 | 1.5 s until they have the batch, and 1.1 to apply it |
+| The fourth | 9.9 | Its host took half of its CPU time |
+
 ## The load
 
 From the election to the first batch, a start is mostly one chain on the event loop. The goroutines that read the rooms now also [prepare](../failures/prepared-rooms.md) them, as a follower does.
