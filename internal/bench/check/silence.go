@@ -63,7 +63,7 @@ func (d *Device) getUnsettledInterval(now time.Duration) interval {
 // checkSilentMembers checks P2's 60 s on a roster that the other rules do not judge yet. It needs d.mutex.
 func (d *Device) checkSilentMembers(now time.Duration) {
 	held := d.getUnsettledInterval(now)
-	if held.start >= held.end {
+	if d.roster.silenceCheckedUntil = now; held.start >= held.end {
 		return
 	}
 	c, candidates := d.call, d.roster.present
@@ -73,7 +73,6 @@ func (d *Device) checkSilentMembers(now time.Duration) {
 	for index := range candidates.all() {
 		d.checkSilentMember(c.listMemberships()[index], held)
 	}
-	d.roster.silenceCheckedUntil = now
 }
 
 // checkSilentMember gives the device one allowance for m in all, however often it attaches. It needs d.mutex.

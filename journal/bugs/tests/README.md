@@ -15,3 +15,4 @@
 - [A report passed promises that it had not checked](unchecked-promises-pass.md)
 - [The checker fell behind a call of 20,000 under faults](checker-falls-behind.md)
 - [The driver saw only the first of several equal retry hints](repeated-hints-are-not-seen.md)
+- [The checker judged a cut by the roster after its heal](checker-backdates-a-returned-member.md)
