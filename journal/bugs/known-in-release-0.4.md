@@ -77,7 +77,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K69 | Exports fail without a read limit | [Open, with a test](../../test/known-issues/exit-without-a-read-limit) | |
 | K70 | A former server blocks an empty room | [Open, with a test](../../test/known-issues/former-server-blocks-an-empty-room) | |
 | K71 | Three of four `national` runs failed | [Open, no test](../decisions/speed/runs-on-many-machines.md) | Not run again |
-| K72 | Repeated pauses keep a server unready for 35 s | [Open, no test](keys/paused-write-adds-a-leaver.md) | |
+| K72 | Repeated pauses keep a server unready for 35 s | [Open, no test](keys/paused-write-adds-a-leaver.md) | It is the cost of waiting for a distant peer's leaves (P3). A regular test bounds it |
 | K73 | A failed graph page ends the process at its first load | [Open, no test](../../internal/graph/README.md) | |
 | K74 | A join took 44 s, and expired devices returned late | [Open, no test](nodes/nodes-leads.md) | Never reproduced |
 | K75 | A device that cannot receive loses its node | [Open, with a test](../../test/known-issues/blocked-device-loses-its-node) | Its absence from rosters is impossible to avoid |
@@ -111,7 +111,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K103 | A first join among 15,000 past members takes 10 s | [Open, with a test](../../test/known-issues/first-join-fetches-past-members) | [Shortened](federation/first-join-after-many-members.md) |
 | K104 | A load balancer keeps requests on a hung node | [Open, no test](../decisions/failures/node-loss-detection.md) | Fixed for requests over HTTP/2, which `load-balancer.test.ts` tests |
 | K105 | A paused node delays an admission | [Fixed](sdks/paused-node-delays-an-admission.md) | `TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime`. Behind one URL it is part of K104 |
-| K106 | Reconnections that no fault explains | [Open, no test](overload/unplanned-reconnections.md) | |
+| K106 | Reconnections that no fault explains | [Open, no test](overload/unplanned-reconnections.md) | Partly traced. The benchmark's report counts them by time, node and error |
 | K107 | Late keys on starved machines | [Open, no test](../decisions/failures/cpu-reserve.md) | Not traced |
 | K108 | An erasure among a million stays is slow | [Open, no test](../decisions/roster/erasure-by-index.md) | |
 | K109 | A concurrent demotion withdraws a final reason | [Fixed](moderation/final-reason-is-withdrawn.md) | |
