@@ -291,7 +291,9 @@ func TestRejoinWithoutAnyBaseline(t *testing.T) {
 					must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
 				}
 				time.Sleep(5 * time.Second)
+				device.mu.Lock()
 				device.rejoinContext = nil
+				device.mu.Unlock()
 				device = device.rejoinWithContext()
 				time.Sleep(5 * time.Second)
 				if actual := device.getView().endReason; actual != expected || (len(b.listUsers(roomID)) == 1) != (step == "no removal") {

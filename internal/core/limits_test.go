@@ -534,7 +534,9 @@ func measureEngineHeap(t *testing.T, roomCount, userCount int) int {
 		t.Fatalf("%d rooms are loaded, expected %d", loadedCount, roomCount)
 	}
 	for _, device := range remainingDevices {
+		device.mu.Lock()
 		device.additions = nil // The engine refers to the device, which records every user.
+		device.mu.Unlock()
 	}
 	// The store is in both readings, because its disk is in memory.
 	defer runtime.KeepAlive(server.engine.options.Store)

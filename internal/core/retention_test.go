@@ -32,7 +32,9 @@ func TestDeviceWhoseStayWasDeletedDoesNotRejoinAnEndedCall(t *testing.T) {
 			f.expectCallEventCounts(roomID, suspended.userID, map[string]int{"a": 0})
 
 			suspended.session = must(a.edge.OpenSession(&pb.SessionOpen{UserId: suspended.userID, DeviceId: "phone"}, &struct{ *testDevice }{suspended}))
+			suspended.mu.Lock()
 			suspended.endReason = pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+			suspended.mu.Unlock()
 			message := suspended.newJoin(isResume)
 			join := message.GetJoin()
 			join.UnconfirmedMs = uint32(limits.MinRetentionPeriod.Milliseconds()) // shortPeriod stands for it.

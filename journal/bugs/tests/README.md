@@ -16,3 +16,4 @@
 - [The checker fell behind a call of 20,000 under faults](checker-falls-behind.md)
 - [The driver saw only the first of several equal retry hints](repeated-hints-are-not-seen.md)
 - [The checker judged a cut by the roster after its heal](checker-backdates-a-returned-member.md)
+- [The race detector failed on fixtures, and never saw production socket I/O](races-in-fixtures.md)
