@@ -13,7 +13,6 @@
 ## What stays
 
 - A server with a load of 500 or more is believed for as long as it gives hints. Its joins must complete by the end of the run.
-- `TestOverloadedMachineSchedules` ignores the rules of lateness, because its machines cannot keep up with their running calls.
 - Two default seeds break a rule because of an open bug, and `knownFailures` names them. Both bugs have expected-failure tests.
 - An event is excused if faults may have destroyed every copy, as P1 says. That includes a ban whose server and write quorum have all lost their disks.
 
@@ -27,3 +26,8 @@ The six scenarios of CI and both town halls pass on real processes. Of 550 new s
 | Short pause 990003 | `ghost`, also with the old checker | A server adds withheld members [0.14 s after a heal](../../../test/known-issues/leaver-listed-after-a-heal), before a link is up |
 
 Three larger fault scenarios that ran together beside the simulation on three cores broke most rules. They were starved, and show nothing about the checker.
+
+`faults-disks` fails on enough cores, with 80 violations of P1 to P3. Release 0.4 has 81 with its own checker. All examples that I read are on one server, from 16 s into its cap of 64 kbit/s, where events
+are up to 20 s late. It is not traced, and [had passed](promise-audit.md).
+
+My first rule for silent members judged an earlier interval by the present roster, and reported members that had returned after a cut (`TestMemberThatReturnedAfterACutWasNotKeptThroughIt`).
