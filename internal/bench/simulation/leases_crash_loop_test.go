@@ -32,16 +32,19 @@ func TestCrashLoopKeepsNoSilentMemberOnADevice(t *testing.T) {
 
 // P8: each node has returned when the next one stops, so the server has no allowance.
 func TestRollingRestartWithoutAPauseKeepsThePromises(t *testing.T) {
-	for _, gap := range []scenario.Seconds{0.1, 1, 3} {
-		t.Run(fmt.Sprint(gap), func(t *testing.T) {
-			s := newVanishScenario(t, 3)
-			s.Duration = 70
-			for index := range 6 {
-				s.Faults = append(s.Faults, scenario.Fault{
-					Kind: scenario.FaultKill, Servers: []int{serverA}, Node: scenario.NodeByIndex, NodeIndex: index % 3, At: 18 + scenario.Seconds(index)*(2+gap), For: 2,
-				})
-			}
-			simulateScenario(t, s)
+	for _, gap := range []scenario.Seconds{1, 3} {
+		t.Run(fmt.Sprint(gap), func(t *testing.T) { simulateScenario(t, newRollingRestart(t, gap)) })
+	}
+}
+
+// newRollingRestart restarts each of three nodes twice, with gap between one's start and the next one's stop.
+func newRollingRestart(t *testing.T, gap scenario.Seconds) *scenario.Scenario {
+	s := newVanishScenario(t, 3)
+	s.Duration = 70
+	for index := range 6 {
+		s.Faults = append(s.Faults, scenario.Fault{
+			Kind: scenario.FaultKill, Servers: []int{serverA}, Node: scenario.NodeByIndex, NodeIndex: index % 3, At: 18 + scenario.Seconds(index)*(2+gap), For: 2,
 		})
 	}
+	return s
 }

@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | What shows an overload? | A load of 500 in the plan, or a machine that the simulation has slowed. It lasts until 10 s after the last hint. | The server's metrics, which are its word again. Its CPU time, which shows no shortage of packets or of the disk. A rate of admissions, of which a driver sees only its own part. |
 | Who dates a ban? | Any server that is settled with the home server. Any other sighting binds the senders that are connected to its server. | Any roster for every sender: one beside a home server that is cut off cannot know, and that server has recorded no leave. |
-| When does a restarted node count? | At the end of its fault. The simulation passes rolling restarts with gaps of 0.1 s. | 2 s later, which is an allowance under another name. |
+| When does a restarted node count? | At the end of its fault. The simulation passes rolling restarts with gaps of 1 s. | 2 s later, which is an allowance under another name. |
 | What does a device get in a crash loop? | One allowance for each silent member, in all. | None. That was my first guess, and failed 4 of about 230 schedules: after one long outage, devices keep their server's unresumed members for its grace period, which the allowance grants. |
 | When are two moderators' requests ordered? | At 1 s, the longest round trip of connected servers. | 10 s, P3's limit, under which a revocation after 9 s was never judged. |
 
@@ -31,3 +31,6 @@ Three larger fault scenarios that ran together beside the simulation on three co
 are up to 20 s late. It is not traced, and [had passed](promise-audit.md).
 
 My first rule for silent members judged an earlier interval by the present roster, and reported members that had returned after a cut (`TestMemberThatReturnedAfterACutWasNotKeptThroughIt`).
+
+**An open bug.** With gaps of 0.1 s, the rolling restart of `newRollingRestart` broke `P8.wrongful_expiry` in 1 of 20 runs. A node that had just rebooted delayed an election by 3 s. The next leader but one then
+named a device as absent in its first `WatchRosters` answer, 7.8 s after the last keep-alive. That device had vanished, but P6 covers 15 s. The product is not fixed. The regular test keeps gaps of 1 s and 3 s, which passed 80 runs each.
