@@ -17,6 +17,7 @@ import (
 	"github.com/rollcall/rollcall/client/internal/transport"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -54,9 +55,10 @@ type connection struct {
 	serverURL string
 	// history is the owner's at startedAt.
 	history transport.History
-	// raw and socket are set before the connection becomes the owner's active one.
-	raw    net.Conn
-	socket transport.WebSocket
+	// raw, socket and activatedAt are set before the connection becomes the owner's active one.
+	activatedAt clock.Time
+	raw         net.Conn
+	socket      transport.WebSocket
 	// detachSocket keeps the end of ctx from closing raw, and reports whether it was in time.
 	detachSocket func() bool
 
@@ -124,9 +126,24 @@ func (c *connection) dial() error {
 
 // closeWebSocket closes the TCP connection after the Close frame, or after closeTimeout.
 func (c *connection) closeWebSocket() {
-	defer time.AfterFunc(closeTimeout, func() { _ = c.raw.Close() }).Stop()
-	c.socket.WriteClose()
+	if !c.isReplaced() {
+		defer time.AfterFunc(closeTimeout, func() { _ = c.raw.Close() }).Stop()
+		c.socket.WriteClose()
+	}
+	c.closeSocket()
+}
+
+// closeSocket resets a replaced connection. Its path may be congested, and an orderly close costs four packets and their retransmissions.
+func (c *connection) closeSocket() {
+	if c.isReplaced() {
+		tcp.ResetOnClose(c.raw)
+	}
 	_ = c.raw.Close()
+}
+
+func (c *connection) isReplaced() bool {
+	cause := context.Cause(c.ctx)
+	return errors.Is(cause, errSuperseded) || errors.Is(cause, errSilent)
 }
 
 // dialTCP returns a connection that is closed when c.ctx ends, which interrupts all I/O on it.
@@ -148,7 +165,7 @@ func (c *connection) dialTCP(_ context.Context, network, address string) (net.Co
 	}
 	c.raw = result.Socket
 	c.owner.recordTCPConnection(c, result.Address, result.HasAlternative)
-	c.detachSocket = context.AfterFunc(c.ctx, func() { _ = c.raw.Close() })
+	c.detachSocket = context.AfterFunc(c.ctx, c.closeSocket)
 	return progressConn{c.raw, c}, nil
 }
 
@@ -174,6 +191,17 @@ func (c *connection) readFrame(decoder *codec.FrameDecoder) (*pb.ServerFrame, cl
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return frame, c.echo.ObserveStamp(frame.Stamp, now), nil
+}
+
+// getRequestTime returns when the Hello or the keep-alive that frame answers was queued, or zero.
+func (c *connection) getRequestTime(frame *pb.ServerFrame, isFirst bool) clock.Time {
+	switch {
+	case isFirst:
+		return c.activatedAt
+	case frame.IsUnsolicited:
+		return 0
+	}
+	return clock.Time(c.silence.unreadAt.Load())
 }
 
 func decodePace(frame *pb.ServerFrame) time.Duration {

@@ -86,7 +86,8 @@ type connector struct {
 	// goroutines counts the dials, the readers, the writers and the timer.
 	goroutines sync.WaitGroup
 	// isSilent is true while active has not answered in time.
-	isSilent atomic.Bool
+	isSilent   atomic.Bool
+	congestion congestionBackoff
 	// resumeMark gives dials priority on the server. It is the last one received, or nil.
 	resumeMark atomic.Pointer[pb.ResumeMark]
 
@@ -221,6 +222,9 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	if now >= sweepAt {
 		dialled.serverURL, dialled.isSweepDial = sweepURL, true
 	}
+	if at := c.congestion.getEarliestDialTime(dialled.serverURL); now < at {
+		return at
+	}
 	c.startDial(dialled, now)
 	return c.checkDials(now)
 }
@@ -250,6 +254,7 @@ func (c *connector) startDial(next *connection, now clock.Time) {
 		}
 	}
 	c.cancelSignalWait()
+	c.congestion.recordDial(next, now)
 	c.avoidNode(next)
 	c.sweep.lastDialAt, next.previouslyCoveredAt = now, c.sweep.coveredAt[next.serverURL]
 	c.sweep.coverURLs(now, next.serverURL)
@@ -316,6 +321,7 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 	if reached.isMoveTarget {
 		return
 	}
+	c.congestion.recordTCPConnection(reached, now)
 	reached.replaceableAt = reached.startedAt.Add(limits.HandshakeSpacing)
 	c.avoidNode(reached)
 	for _, dialled := range c.dials {
@@ -478,6 +484,7 @@ func (c *connector) awaitRedialSignal(socket net.Conn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if ctx.Err() == nil {
+		c.congestion.reset()
 		c.dialAt = c.clock.Now()
 		c.wakeBy(c.dialAt)
 	}
@@ -513,6 +520,7 @@ func (c *connector) activateConnection(opened *connection) bool {
 		replaced.close(errSilent)
 	}
 	opened.silence.unansweredAt.Store(int64(now))
+	opened.activatedAt = now
 	c.isSilent.Store(false)
 	// The call's Join extends the lease, so the first keep-alive can wait.
 	c.active = opened
@@ -545,7 +553,11 @@ func (c *connector) readFrames(source *connection) error {
 			return err
 		}
 		source.silence.isHandlingFrame.Store(true)
-		if isFirst := !source.isWelcomed.Swap(true); isFirst || c.isSilent.Load() && !frame.GetIsUnsolicited() {
+		isFirst := !source.isWelcomed.Swap(true)
+		if frame.GetStamp() != nil {
+			c.congestion.recordFrame(source.getRequestTime(frame, isFirst), dating.WrittenAt, c.clock.Now())
+		}
+		if isFirst || c.isSilent.Load() && !frame.GetIsUnsolicited() {
 			c.recordAnswer(source)
 			// P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late.
 			if now := c.clock.Now(); isFirst && now.Sub(source.startedAt) >= limits.KeepAliveInterval {
@@ -614,6 +626,9 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		if ended.isReached {
 			c.sweep.coverURLs(now, ended.serverURL)
 		}
+		if errors.Is(cause, syscall.ECONNREFUSED) {
+			c.congestion.reset() // P6: the server is restarting.
+		}
 		// The path works, so the next dial is in time for a server that starts.
 		if (ended.isReached || errors.Is(cause, syscall.ECONNREFUSED)) && !c.hasUntriedURL() {
 			c.dialAt = max(c.dialAt, ended.startedAt.Add(c.drawRedialDelay(ended)))
@@ -637,6 +652,9 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 	wasActive = ended == c.active
 	if wasActive {
 		c.active, c.lastErr, c.timerAt = nil, cause, now
+		if ended.isWelcomed.Load() {
+			c.congestion.reset() // P6, P8: the node may have ended.
+		}
 		c.redialInterval, c.hasRedialPhase = time.Duration(ended.redialInterval.Load()), false
 		if c.ctx.Err() == nil {
 			c.avoidNode(ended)

@@ -260,7 +260,10 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 		own.profiles.setProfile(members[index])
 	}
 	own.ring.ApplyDelta(now, update)
-	c.releaseOwnMembership(update, now)
+	// A server answers a keep-alive without confirmations if it has no roster for the device, as after the end of its membership.
+	if len(update.Confirmations) > 0 {
+		c.releaseOwnMembership(update, now)
+	}
 	if len(heldKeys) > 0 {
 		own.ring.ReceiveRecords(now, heldKeys, c.observer.KeyReceived)
 	}

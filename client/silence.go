@@ -153,6 +153,7 @@ func (c *connector) handleNetworkChange() {
 	defer c.mutex.Unlock()
 	now := c.clock.Now()
 	c.cancelDials(now)
+	c.congestion.reset()
 	c.dialAt = now
 	if c.active != nil && !c.isSilent.Load() {
 		c.active.silence.networkChangedAt, c.keepAliveAt = now, now

@@ -111,6 +111,7 @@ type controller struct {
 	decreaseCounts           map[Shortage]int
 	shortage                 Shortage
 	deficits                 deficitSeries
+	floorScale               floorScale
 }
 
 func newController(ceiling float64) controller {
@@ -120,6 +121,7 @@ func newController(ceiling float64) controller {
 
 func (c *controller) observeMeasurement(measured measurement) {
 	c.deficits.countMeasurement()
+	c.floorScale.observeLoss(measured.lossShare)
 	c.countSinceDecrease++
 	c.lossMemoryCount, c.congestedCount = max(c.lossMemoryCount-1, 0), max(c.congestedCount-1, 0)
 	if measured.lossShare > 0 {
@@ -166,7 +168,8 @@ func (c *controller) observeMeasurement(measured measurement) {
 		}
 		c.increaseRate(growth)
 	}
-	c.rate = max(c.rate, min(float64(measured.resumeCount), c.ceiling)) // After an outage, floor lacks the devices that will rejoin.
+	// After an outage, floor lacks the devices that will rejoin.
+	c.rate = max(c.rate, min(c.floorScale.scaleFloor(max(c.floor, float64(measured.resumeCount))), c.ceiling))
 }
 
 // recordSpending replaces the oldest of recentRates, whose losses would have shown by now. It proves no capacity soon after
@@ -204,7 +207,7 @@ func (c *controller) increaseRate(growth float64) {
 
 func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
 	deliveredRate := min(c.rate, slices.Max(c.recentRates[:])) * deliveredShare
-	c.rate, c.countSinceDecrease, c.ignoredCount, c.shortage = min(max(deliveredRate*decreaseFactor, c.floor), c.ceiling), 0, 0, shortage
+	c.rate, c.countSinceDecrease, c.ignoredCount, c.shortage = min(max(deliveredRate*decreaseFactor, c.floorScale.scaleFloor(c.floor)), c.ceiling), 0, 0, shortage
 	if shortage == PacketShortage && (c.hasGrown || c.knownRate == 0) {
 		c.knownRate, c.hasGrown = c.rate, false
 	}

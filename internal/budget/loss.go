@@ -14,6 +14,8 @@ import (
 const (
 	// lossDelay is how long after a write TCP has retransmitted it: 200 ms and a round trip.
 	lossDelay = 300 * time.Millisecond
+	// maxNearRoundTrip is the least round trip up to which a write is acknowledged within lossDelay, even by a device that waits 200 ms.
+	maxNearRoundTrip = 80 * time.Millisecond
 	// lossWindow is how long a sample counts.
 	lossWindow = 300 * time.Millisecond
 	// maxSampledSilence is two keep-alives. A device that has been silent for longer has no path, so a write to it is lost at any rate.
@@ -54,8 +56,9 @@ type lossSampler struct {
 	writeCount atomic.Int64
 	// skipCount is the writes between two samples.
 	skipCount atomic.Int64
-	// alertUntil belongs to measureLoss, and is zero before its first call.
+	// alertUntil and background belong to measureLoss. alertUntil is zero before its first call.
 	alertUntil clock.Time
+	background backgroundLoss
 
 	mutex   sync.Mutex // guards samples
 	samples []*lossSample
@@ -85,8 +88,9 @@ func (s *lossSampler) addSample(sample *lossSample) {
 
 // measureLoss returns the share of packets that the host loses, or zero. One goroutine calls it.
 func (s *lossSampler) measureLoss(now clock.Time) float64 {
-	lossShare, lossyCount := s.evaluateSamples(now)
-	if s.alertUntil == 0 || lossyCount >= minSuspectAccountCount {
+	sampled := s.evaluateSamples(now)
+	s.background.observeSamples(sampled)
+	if s.alertUntil == 0 || sampled.lossyCount >= minSuspectAccountCount {
 		s.alertUntil = now.Add(alertDuration)
 	}
 	skipCount := s.writeCount.Swap(0) / targetSampleCount
@@ -94,14 +98,14 @@ func (s *lossSampler) measureLoss(now clock.Time) float64 {
 		skipCount = max(skipCount, quietSkipCount)
 	}
 	s.skipCount.Store(skipCount)
-	if lossyCount < minLossyAccountCount || lossShare < minLossShare {
+	backgroundShare := s.background.estimateShare()
+	if sampled.lossyCount-int(backgroundShare*float64(sampled.accountCount)) < minLossyAccountCount || sampled.getMeanShare()-backgroundShare < minLossShare {
 		return 0
 	}
-	return lossShare
+	return sampled.getMeanShare()
 }
 
-// evaluateSamples returns the mean loss of the sampled accounts, and the number of those with a loss.
-func (s *lossSampler) evaluateSamples(now clock.Time) (lossShare float64, lossyCount int) {
+func (s *lossSampler) evaluateSamples(now clock.Time) lossTotals {
 	s.mutex.Lock()
 	var retained []*lossSample
 	for _, sample := range s.samples {
@@ -127,13 +131,13 @@ func (s *lossSampler) evaluateSamples(now clock.Time) (lossShare float64, lossyC
 			lossByAccount[sample.account] = sample.lossShare
 		}
 	}
-	lossSum := 0.0
+	lossSum, lossyCount := 0.0, 0
 	for _, share := range lossByAccount {
 		if share > 0 {
 			lossSum, lossyCount = lossSum+share, lossyCount+1
 		}
 	}
-	return lossSum / float64(max(len(lossByAccount), 1)), lossyCount
+	return lossTotals{accountCount: len(lossByAccount), lossyCount: lossyCount, shareSum: lossSum}
 }
 
 func (s *lossSample) getPastLossShare() float64 {
@@ -146,7 +150,9 @@ func (s *lossSample) finish() {
 	}
 	after := s.socket.ReadCounters()
 	s.socket = nil
-	if after.IsRefusedLocally {
+	// A queue or earlier losses lengthen TCP's timeout, so a congested path retransmits nothing within lossDelay.
+	isOverdue := after.AcknowledgementWait >= lossDelay && after.MinRoundTrip <= maxNearRoundTrip
+	if after.IsRefusedLocally || isOverdue {
 		s.lossShare = 1
 	} else if after.RetransmissionCount > s.before.RetransmissionCount {
 		lostCount := after.RetransmissionCount - s.before.RetransmissionCount

@@ -43,3 +43,19 @@ func TestHostWithoutLossesIsSampledRarelyAndStillShowsANewLoss(t *testing.T) {
 		t.Errorf("the loss after 1 s is %.2f, expected a third", lossShare)
 	}
 }
+
+func TestOverdueAcknowledgementIsALossOnlyOnAShortPath(t *testing.T) {
+	for counters, isLoss := range map[tcp.Counters]bool{
+		{AcknowledgementWait: lossDelay, MinRoundTrip: maxNearRoundTrip}:     true,
+		{AcknowledgementWait: lossDelay / 2, MinRoundTrip: maxNearRoundTrip}: false,
+		{AcknowledgementWait: lossDelay, MinRoundTrip: lossDelay}:            false,
+	} {
+		b := New(Options{Clock: clock.NewRuntime()})
+		for index := range 100 {
+			b.ObserveWrite(fmt.Sprint(index), &countingSocket{counters}, clock.Epoch)
+		}
+		if share := b.losses.measureLoss(clock.Epoch.Add(lossDelay)); (share > 0) != isLoss {
+			t.Errorf("the loss share is %v with %+v, expected isLoss %t", share, counters, isLoss)
+		}
+	}
+}

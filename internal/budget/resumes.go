@@ -20,8 +20,8 @@ const (
 )
 
 // SetDeviceCount sets the number of devices that have a membership, and how many of them have yet to resume it
-// after a restart or a stall. The rate never falls below one packet a second for each device, since no promise
-// holds below that anyway.
+// after a restart or a stall. Only a lasting heavy loss takes the rate below one packet a second for each device,
+// which the promises need.
 func (b *Budget) SetDeviceCount(deviceCount, absentCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -52,7 +52,7 @@ func computeResumeRate(resumeCount int) float64 {
 // paces can keep a host at a light loss, which a low rate then does not relieve, while each waiting device dials again.
 func (c *controller) toleratesLoss(measured measurement) bool {
 	return measured.lossShare > 0 && measured.lossShare < maxToleratedLossShare && !measured.isBusy &&
-		c.rate < min(computeResumeRate(measured.resumeCount)/2, resumeFloorFactor*c.floor)
+		c.rate < min(computeResumeRate(measured.resumeCount)/2, resumeFloorFactor*c.floorScale.scaleFloor(c.floor))
 }
 
 // AddUnansweredResumes counts the resumes that wait for the core. A negative count removes them.

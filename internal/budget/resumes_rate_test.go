@@ -120,7 +120,7 @@ func TestLightLossLeavesWaitingResumesARateAboveTheFloor(t *testing.T) {
 		minRate, maxRate float64
 	}{
 		"light loss":  {0.15, deviceCount / 2, 2.5 * deviceCount, 4.5 * deviceCount},
-		"heavy loss":  {0.4, deviceCount / 2, deviceCount, deviceCount},
+		"heavy loss":  {0.4, deviceCount / 2, deviceCount / maxFloorDivisor, deviceCount},
 		"few resumes": {0.15, deviceCount / 10, deviceCount, deviceCount},
 	} {
 		c := newController(0)

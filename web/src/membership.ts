@@ -401,7 +401,9 @@ export class Membership {
     const removedHandles = new Set(removals.map(({ handle }) => handle));
     const isInRoster = ({ id }: IdentifiedMember) => id === this.id || this.roster.keepsMember(id, removedHandles);
     const selected = this.#held.selectMembers(members, { confirmations, ages }, isInRoster, dates, now);
-    if (showsOwnMembership({ confirmations }, dates, now)) this.roster.releaseOwnMember();
+    // A server answers a keep-alive without confirmations if it has no roster for the device, as after the end of its membership.
+    const isFromRoster = !this.hasHadSnapshot || confirmations.length > 0;
+    if (isFromRoster && showsOwnMembership({ confirmations }, dates, now)) this.roster.releaseOwnMember();
     else if (!this.hasHadSnapshot) this.roster.isOwnHeld = true;
     if (
       (this.#held.size > 0 || this.roster.isOwnHeld) &&

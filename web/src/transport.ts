@@ -1,4 +1,5 @@
 import { type Clock, millisecond, second, Timer } from "./clock.js";
+import { CongestionBackoff } from "./congestion.js";
 import { Connection, type ConnectionListener, getPace, type SocketConstructor } from "./connection.js";
 import type { FrameDates } from "./dating.js";
 import { convertToError, SignedOutError } from "./errors.js";
@@ -155,6 +156,9 @@ export class Transport implements ConnectionListener {
   readonly #unprobedDialTimes = new Map<string, number>();
   #earliestDialTime = 0;
   readonly #sweep = new Sweep();
+  readonly #congestion = new CongestionBackoff();
+  /** When `active` was opened, until it has delivered a frame. */
+  #helloSentAt: number | undefined;
   /** Whether the server answers this page's probes. Only Firefox finds that out. */
   #probeSupport: "unknown" | "unverified" | "verified" = "unknown";
   /** When a connection became silent that has delivered no answer or fragment since, or Infinity. */
@@ -211,6 +215,7 @@ export class Transport implements ConnectionListener {
 
   /** Tests a responsive connection. Otherwise it replaces the dials in progress, which may be on the old network. */
   readonly handleNetworkChange = (): void => {
+    this.#congestion.reset();
     if (this.active && !this.failure) {
       this.sendKeepAlive();
       this.#heartbeats.expectAnswer();
@@ -322,6 +327,7 @@ export class Transport implements ConnectionListener {
 
   #activateConnection(connection: Connection): void {
     this.active = connection;
+    this.#helloSentAt = this.options.clock.getTime();
     this.#unreadAt = undefined;
     this.#silentSince = Infinity;
     this.#mayHaveLease = true;
@@ -406,6 +412,9 @@ export class Transport implements ConnectionListener {
       followsRoster: !this.#isRosterAwaited(),
     };
     this.#silence.observeFrame(this.options.clock.getTime(), observed);
+    const requestedAt = this.#helloSentAt ?? (frame.isUnsolicited ? undefined : this.#unreadAt);
+    this.#helloSentAt = undefined;
+    if (frame.stamp) this.#congestion.recordFrame(requestedAt, dates.writtenAt, this.options.clock.getTime());
     if (connection.hasFragments) this.#silence.forgetTransferTime();
     const isStale = frame.stamp !== undefined && this.#silence.isFrameStale(this.options.clock.getTime(), observed);
     const leavesStall = this.#isStalled() && (frame.isUnsolicited || isStale);
@@ -489,6 +498,8 @@ export class Transport implements ConnectionListener {
       this.#standby = undefined;
     } else if (connection === this.active) {
       this.active = undefined;
+      // P6, P8: the node may have ended.
+      if (this.#helloSentAt === undefined) this.#congestion.reset();
       this.#abandonMove();
       this.#avoidNode(this.#activeUrl);
       this.#silenceTimer.stop();
@@ -572,6 +583,12 @@ export class Transport implements ConnectionListener {
     const { clock, serverUrls } = this.options;
     const { url: sweepUrl, at: sweepAt } = this.#findSweepDial();
     const nodeUrl = sweepUrl && clock.getTime() >= sweepAt ? sweepUrl : serverUrls.getFirst(this.#history);
+    const backoff = this.#congestion.getEarliestDialTime(nodeUrl) - clock.getTime();
+    if (backoff > 0) {
+      this.#redialTimer.start(backoff);
+      return;
+    }
+    this.#congestion.recordDial(nodeUrl, clock.getTime());
     this.#avoidNode(nodeUrl);
     this.#sweep.recordDial(nodeUrl, clock.getTime());
     const hasUntriedUrl = !this.#history.includes(serverUrls.getFirst(this.#history));
@@ -755,7 +772,9 @@ export class Transport implements ConnectionListener {
   /** Keeps the devices of a restarting server evenly spread. A browser shows a refusal only as a quick failure. */
   #spreadRedial(failed: Dial): void {
     const { clock, serverUrls } = this.options;
-    if (serverUrls.count > 1 || clock.getTime() - failed.startedAt >= overlapInterval) return;
+    if (clock.getTime() - failed.startedAt >= overlapInterval) return;
+    this.#congestion.reset();
+    if (serverUrls.count > 1) return;
     const delay = this.#statedRedialInterval * (this.#hasRedialPhase ? 1 : Math.random());
     this.#earliestDialTime = Math.max(this.#earliestDialTime, failed.startedAt + delay);
     this.#hasRedialPhase = true;

@@ -207,6 +207,14 @@ func (c *accessConnection) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
+// SetLinger lets the SDK reset its socket.
+func (c *accessConnection) SetLinger(seconds int) error {
+	if socket, canLinger := c.Conn.(interface{ SetLinger(seconds int) error }); canLinger {
+		return socket.SetLinger(seconds)
+	}
+	return errors.ErrUnsupported
+}
+
 // SyscallConn shows the SDK its socket, except while what has arrived there is held back.
 func (c *accessConnection) SyscallConn() (syscall.RawConn, error) {
 	if socket, isSocket := c.Conn.(syscall.Conn); isSocket && c.getReadDelay() == 0 {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
@@ -86,17 +87,27 @@ func (e *networkEnvironment) DialDevice(ctx context.Context, node fault.Node) (n
 	if err != nil {
 		return nil, err
 	}
-	device := deviceSocket{socket.(*tcp.Conn)}
-	_ = device.SetLinger(0) // A failure only leaves a socket in TIME_WAIT.
+	device := &deviceSocket{Conn: socket.(*tcp.Conn)}
+	_ = device.Conn.SetLinger(0) // A failure only leaves a socket in TIME_WAIT.
 	return device, nil
 }
 
 // deviceSocket is reset when the worker exits, so that a run leaves no socket in TIME_WAIT for each
-// device. Close is the usual orderly one.
-type deviceSocket struct{ *tcp.Conn }
+// device. Close is the usual orderly one, unless SetLinger has been called.
+type deviceSocket struct {
+	*tcp.Conn
+	hasOwnLinger atomic.Bool
+}
 
-func (s deviceSocket) Close() error {
-	_ = s.SetLinger(-1) // It fails only if the socket is closed already, which Close reports.
+func (s *deviceSocket) SetLinger(seconds int) error {
+	s.hasOwnLinger.Store(true)
+	return s.Conn.SetLinger(seconds)
+}
+
+func (s *deviceSocket) Close() error {
+	if !s.hasOwnLinger.Load() {
+		_ = s.Conn.SetLinger(-1) // It fails only if the socket is closed already, which Close reports.
+	}
 	return s.Conn.Close()
 }
 

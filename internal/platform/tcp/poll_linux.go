@@ -60,6 +60,10 @@ func (c *Conn) ReadCounters() (counters Counters) {
 		info := readTCPInfo(descriptor)
 		counters = Counters{SegmentCount: int(info.Data_segs_out), RetransmissionCount: int(info.Total_retrans), SegmentSize: int(info.Snd_mss)}
 		counters.Silence = time.Duration(min(info.Last_data_recv, info.Last_ack_recv)) * time.Millisecond
+		counters.MinRoundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		if info.Unacked > 0 {
+			counters.AcknowledgementWait = time.Duration(max(info.Last_data_sent, info.Last_ack_recv)) * time.Millisecond
+		}
 		counters.IsRefusedLocally = info.Notsent_bytes > 0 && info.Unacked == 0 && info.Snd_wnd >= min(info.Snd_mss, info.Notsent_bytes)
 	})
 	return counters
@@ -70,5 +74,15 @@ func (c *Conn) ReadCounters() (counters Counters) {
 func DelayAcknowledgements(socket any) {
 	controlSocket(socket, func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // A failure only costs those packets.
+	})
+}
+
+// handshakeRetransmissionCount replaces Linux's 5, and keeps a half-open connection for 7 s. A client repeats its own part, so
+// further ones mostly answer dials that it has given up, and add to the congestion that lost the first.
+const handshakeRetransmissionCount = 2
+
+func limitHandshakeRetransmissions(listener net.Listener) {
+	controlSocket(listener, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_SYNCNT, handshakeRetransmissionCount) // A failure only costs those packets.
 	})
 }

@@ -21,3 +21,5 @@ func (*Conn) ReadCounters() Counters { return Counters{} }
 
 // DelayAcknowledgements does nothing.
 func DelayAcknowledgements(any) {}
+
+func limitHandshakeRetransmissions(net.Listener) {}

@@ -21,6 +21,7 @@ func Listen(address string) (net.Listener, error) {
 		return nil, err
 	}
 	DelayAcknowledgements(listener)
+	limitHandshakeRetransmissions(listener)
 	return NewListener(listener), nil
 }
 
@@ -58,6 +59,10 @@ type Counters struct {
 	IsRefusedLocally bool
 	// Silence is the time since the last segment from the peer.
 	Silence time.Duration
+	// AcknowledgementWait is zero unless data is in flight. It is then the time since the last transmission or since the last
+	// acknowledgement, whichever is longer.
+	AcknowledgementWait time.Duration
+	MinRoundTrip        time.Duration
 }
 
 func newConn(socket net.Conn) *Conn {
@@ -79,6 +84,13 @@ func (c *Conn) Close() error {
 		r.wakeReader()
 	}
 	return err
+}
+
+// ResetOnClose makes the Close of connection discard its unsent data and send a reset, if it has the method SetLinger.
+func ResetOnClose(connection net.Conn) {
+	if socket, canLinger := connection.(interface{ SetLinger(seconds int) error }); canLinger {
+		_ = socket.SetLinger(0) // After a failure, the close is orderly.
+	}
 }
 
 // controlSocket calls control with the descriptor of owner, if it has an open one.

@@ -40,3 +40,5 @@
 - [A slow server looked cut off after it had replaced a link](replaced-link-looks-cut-off.md)
 - [After a restart, resumes waited at their edges, although they cost the event loop little](cheap-resumes-wait-at-their-edges.md)
 - [A light packet loss after a restart left the resumes 20 s](light-loss-starves-resumes.md)
+- [A shortage of packets outlasted its cause](congestion-collapse.md)
+- [Random loss on the devices' paths stopped joins](lossy-devices-stop-joins.md)

@@ -68,3 +68,4 @@
 - [A summary's snapshot reported a former speaker as departed](summary-snapshot-reports-a-departure.md)
 - [A whole snapshot reported an expired member as departed](snapshot-reports-an-expired-member-as-departed.md)
 - [A joiner listed its own expired membership](late-snapshot-lists-the-own-membership.md)
+- [A device added its own expired membership after an empty delta](own-membership-after-its-end.md)

@@ -54,3 +54,4 @@
 | [dial-sweep](dial-sweep.md) | A device without a connection dials every URL within 5 s |
 | [addition-age](addition-age.md) | A reader gains a member only on evidence that is under 5 s old at the write |
 | [endings-in-old-copies](endings-in-old-copies.md) | A backup, a stale mirror or a standby undoes no saved restriction |
+| [congestion-backoff](congestion-backoff.md) | Dials and the floor of the rate back off on a congested path |

@@ -123,6 +123,11 @@ for (const hasEnded of [true, false]) {
       ],
     });
     if (hasEnded) {
+      // The recent answer to a keep-alive overtakes the notice.
+      socket.deliverFrame({
+        stamp: { notBeforeUs: BigInt(clock.now) },
+        messages: [{ body: { case: "delta", value: {} } }],
+      });
       socket.deliverFrame({ stamp, messages: [{ body: { case: "membershipEnded", value: { publicKey } } }] });
       await waitUntil("the end of the call", 5_000, () => call.getState().phase === "ended");
     } else {

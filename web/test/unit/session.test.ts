@@ -243,7 +243,7 @@ test("a listener with a downlink of 24 kbit/s gets a roster of 40 KB, and then s
   // The late snapshot lists nobody until the answer to a keep-alive has followed it.
   socket?.deliverFrame({
     stamp: { notBeforeUs: BigInt(clock.now) },
-    messages: [{ body: { case: "delta", value: {} } }],
+    messages: [{ body: { case: "delta", value: { confirmations: [{ confirmedAtUs: 1n }] } } }],
   });
   await waitUntil("the roster", 5_000, () => call.getRoster().length);
   for (let round = 0; round < 3; round++) {
