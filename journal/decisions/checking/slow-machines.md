@@ -81,3 +81,23 @@ Eleven of those schedules played 285 further runs from the seeds 22000 and 23000
 
 **Seed 6037 has a ghost**, in 4 of 7 runs, and in 4 of 6 before these fixes. A server needed 24 ms for each iteration, and applied a peer's leave after 6.1 s. One of its devices added that member 5.9 s after the leave.
 It was found too late to trace, and has no expected-failure test, which would have to fail in every run.
+
+## Without ignored rules
+
+The overloaded schedules now apply every rule. The promises let an overloaded server only shed a join with a retry hint, which the checker allows by itself, and give keys no guarantee below one write for each device and second.
+
+Seed 6037's ghost was a page that the SDK had answered from its own roster, which had listed the member throughout. The leave was late, and nothing was added. Seed 6051 had [a real ghost](../../bugs/overload/replaced-link-looks-cut-off.md).
+
+Before [the changes of the event loop](../failures/slow-event-loop.md), 5 of 87 overloaded seeds failed although 13 rules were ignored. Each schedule then played 1,015 seeds from 300000, 310000 and 320000, on nine successive builds.
+Of those, 6 slow and 13 overloaded ones failed, and of the last build's 434 and 433, 2 and 6. None had a ghost, an expiry or a wrongful leave, but seeds 3111 and 7769 still have a `wrongful_expiry` in some runs.
+
+| Seeds | Violation | Cause | State |
+| --- | --- | --- | --- |
+| 300438, 300479, 300516 and 300586 of both | `shed_join_late` | [The driver missed repeated hints](../../bugs/tests/repeated-hints-are-not-seen.md) | Fixed |
+| 300823 and 310009 of both | `blocked_device_removed` | K75 | [Open](../../../test/known-issues/blocked-device-loses-its-node) |
+| Overloaded 300137, 300479 and 310069; slow 300057, on the earlier build | Muted senders, and unlisted members | Up to 120 resumes at 20 to 230 ms for each input | [Open](../../../test/known-issues/resumes-exceed-a-slow-core) |
+| Overloaded 300243, 300295 and 300814 | A join of over 10 s | By their timelines, a storm on six or seven nodes | [Open](../../../test/known-issues/least-windows-delay-a-join) |
+| Overloaded 320010 | A join reached a server after 12 s | That server needed 67 ms for each iteration | [Open](../../../test/known-issues/slow-loop-falls-behind-its-peers) |
+| Overloaded 320085 | No roster for 10.4 s after a restart of all nodes | The node with an fsync of 0.67 s won the election, and yielded 6 s later without having served | Open. It has no expected-failure test, since only 1 of 8 repetitions failed |
+
+For [K23](../../../test/known-issues/two-snapshots-return-a-leaver) I considered hiding, on every server, an unresumed member whose last renewal precedes a peer's start. After an outage of two servers, that would remove each member whose resume takes over 8 s (P6).
