@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -105,6 +106,9 @@ type Call struct {
 	watchers []*rosterWatcher
 	// keysChanged wakes LiveKitKeys.Run after every input that can change a key. It is nil without that.
 	keysChanged chan<- struct{}
+	// sendDeadline is the end of the own key's validity as a clock.Time, or zero while the device must not send. LiveKitKeys.CanSend
+	// reads it without mutex.
+	sendDeadline atomic.Int64
 	// membershipStorage embeds the membership in the Call, so that encrypting or decrypting a frame touches fewer
 	// memory pages; see journal/decisions/speed/generator-speed.md.
 	membershipStorage membership

@@ -64,11 +64,11 @@ func NewLiveKitKeys(call *Call, engine LiveKitEngine) *LiveKitKeys {
 	return &LiveKitKeys{call: call, engine: engine, installedIndexes: map[liveKitSlot]KeyIndex{}}
 }
 
-// CanSend reports whether the engine's key is valid. Check it for each captured frame, and drop the frame otherwise: after
-// a suspension, the engine can run before Run has stopped it (P4). It does not wait for the call.
+// CanSend reports whether the device may send, and the engine's key is valid. Check it for each captured frame, and drop the frame
+// otherwise: after a mute or a suspension, the engine can run before Run has stopped it (P4). It does not wait for the call.
 func (k *LiveKitKeys) CanSend() bool {
 	key := k.senderKey.Load()
-	return key != nil && k.call.GetRemainingValidity(*key) > 0
+	return key != nil && k.call.clock.Now() < min(key.ValidUntil, clock.Time(k.call.sendDeadline.Load()))
 }
 
 // RequestKey asks sender for its keys, with a backoff. Call it when LiveKit fails to decrypt that participant.

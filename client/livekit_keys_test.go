@@ -20,6 +20,8 @@ type liveKitDevice struct {
 	keys *client.LiveKitKeys
 	// isSlow makes a new generation take longer to install than its delivery report takes.
 	isSlow atomic.Bool
+	// unblock, once set, holds SetKey until it is closed.
+	unblock atomic.Pointer[chan struct{}]
 
 	mutex          sync.Mutex
 	keyRings       map[client.MembershipID]*[client.LiveKitKeyRingSize][32]byte
@@ -37,6 +39,9 @@ type liveKitFrame struct {
 }
 
 func (d *liveKitDevice) SetKey(member client.MembershipID, keyIndex int, secret [32]byte) {
+	if unblock := d.unblock.Load(); unblock != nil {
+		<-*unblock
+	}
 	if d.isSlow.Load() && keyIndex%10 == 0 {
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -84,8 +89,12 @@ func (d *liveKitDevice) hasEverHeld(frame liveKitFrame) bool {
 }
 
 func (f *testFederation) joinLiveKit(serverIndex int, name string, isSender bool) *liveKitDevice {
+	return f.runLiveKitKeys(f.joinWith(f.newOptions(serverIndex, name), client.JoinOptions{IsSender: isSender}))
+}
+
+func (f *testFederation) runLiveKitKeys(joined testDevice) *liveKitDevice {
 	device := &liveKitDevice{
-		testDevice: f.joinWith(f.newOptions(serverIndex, name), client.JoinOptions{IsSender: isSender}),
+		testDevice: joined,
 		keyRings:   map[client.MembershipID]*[client.LiveKitKeyRingSize][32]byte{}, everHeld: map[[32]byte]bool{},
 	}
 	device.keys = client.NewLiveKitKeys(device.Call, device)
@@ -208,6 +217,31 @@ func TestLiveKitKeysOverwriteTheKeysOfFormerSenders(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCanSendFollowsAMuteWhileTheEngineBlocks(t *testing.T) {
+	for name, mute := range map[string]func(context.Context, *client.Call){
+		"StopSpeaking": func(_ context.Context, call *client.Call) { call.StopSpeaking() },
+		"Update":       func(ctx context.Context, call *client.Call) { _, _ = call.Update(ctx, false, nil) },
+		"Leave":        func(ctx context.Context, call *client.Call) { _, _ = call.Leave(ctx) },
+		"Close":        func(_ context.Context, call *client.Call) { call.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFederation(t, func(t *testing.T, f *testFederation) {
+				sender := f.joinLiveKit(0, "sender", true)
+				unblock := make(chan struct{})
+				defer close(unblock)
+				sender.unblock.Store(&unblock)
+				f.joinSender(1, "other")
+				if time.Sleep(time.Second); !sender.keys.CanSend() {
+					t.Fatal("CanSend is false before the mute")
+				}
+				if mute(t.Context(), sender.Call); sender.keys.CanSend() {
+					t.Error("CanSend is true after the mute")
+				}
+			})
+		})
+	}
 }
 
 func TestLiveKitKeysFollowSpeakingAndRequestKeys(t *testing.T) {

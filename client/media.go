@@ -196,6 +196,11 @@ func (c *Call) observeSenderKey(now clock.Time) {
 	maySend := index != 0 && c.checkSender() == nil
 	wasUsable := own.isKeyUsable && !hasExpired
 	own.isKeyUsable = maySend && now < validUntil
+	if own.isKeyUsable {
+		c.sendDeadline.Store(int64(validUntil))
+	} else {
+		c.sendDeadline.Store(0)
+	}
 	if isRevoked || maySend && index != own.observedIndex || own.isKeyUsable && !wasUsable {
 		own.observedIndex = cmp.Or(index, own.observedIndex)
 		if c.observer.SenderKeyChanged != nil {
@@ -206,6 +211,7 @@ func (c *Call) observeSenderKey(now clock.Time) {
 
 // revokeExportedKey tells an engine that it must stop, because the membership of its key is ending or the device has stopped speaking.
 func (c *Call) revokeExportedKey() {
+	c.sendDeadline.Store(0)
 	signalChannel(c.keysChanged)
 	own := c.membership
 	if own == nil {

@@ -39,6 +39,9 @@ func playOverlappingCalls(t *testing.T, f *testFederation, random *rand.Rand) {
 	alice := f.joinSender(0, "alice")
 	bob, dialer := f.joinListener(1, "bob", client.JoinOptions{})
 	intent := sendIntent{unmutes: map[int]bool{}}
+	engine := f.runLiveKitKeys(bob)
+	engine.isSlow.Store(true)
+	defer engine.isSlow.Store(false)
 	var calls sync.WaitGroup
 	var history []string
 	for step := range 60 {
@@ -78,9 +81,10 @@ func playOverlappingCalls(t *testing.T, f *testFederation, random *rand.Rand) {
 			synctest.Wait()
 			_, encryptErr := bob.Encrypt(nil)
 			_, _, exportErr := bob.ExportTrackKey(1)
+			canSend := engine.keys.CanSend()
 			intent.update(func() {
-				if len(intent.unmutes) == 0 && (encryptErr == nil || exportErr == nil) {
-					t.Errorf("a muted device encrypts (%v) or exports (%v) after %v", encryptErr, exportErr, history)
+				if len(intent.unmutes) == 0 && (encryptErr == nil || exportErr == nil || canSend) {
+					t.Errorf("a muted device encrypts (%v), exports (%v) or lets LiveKit send (%v) after %v", encryptErr, exportErr, canSend, history)
 				}
 			})
 			time.Sleep(delay / 4)

@@ -118,6 +118,9 @@ export class Call {
   #publishedStage = this.#stage;
   #publishedState: CallState | undefined;
   #publishedKey = "";
+  readonly #sendingListeners = new Set<(isAllowed: boolean) => void>();
+  /** What `#sendingListeners` were last told. */
+  #wasSendingAllowed = false;
 
   /** @internal */
   constructor(device: Device, roomId: string, options: RejoinOptions, lobby: Lobby | undefined) {
@@ -467,6 +470,18 @@ export class Call {
     return this;
   }
 
+  /**
+   * Tells `listener` whether the application's calls and the role allow sending, now and at each change. Unlike an event,
+   * it runs before the call that mutes returns, so it must neither throw nor call the SDK.
+   * @internal
+   */
+  followSending(listener: (isAllowed: boolean) => void): () => void {
+    this.#publishSending();
+    this.#sendingListeners.add(listener);
+    listener(this.#wasSendingAllowed);
+    return () => this.#sendingListeners.delete(listener);
+  }
+
   /** @internal */
   applyPin(userId: string, deviceId: string): void {
     this.#session.membership?.applyPin(userId, deviceId);
@@ -526,6 +541,14 @@ export class Call {
     return membership.canSend ? undefined : "not-sender";
   }
 
+  #publishSending(): void {
+    const { stage, willBeSender } = this.#session;
+    const isAllowed = stage === "active" && willBeSender && !this.#speaker.isMuted && this.getStage().maySend;
+    if (isAllowed === this.#wasSendingAllowed) return;
+    this.#wasSendingAllowed = isAllowed;
+    for (const listener of this.#sendingListeners) listener(isAllowed);
+  }
+
   #publishChanges(rosterOwner = this.#session.membership): void {
     const changes = rosterOwner?.roster.takeChanges() ?? [];
     this.#history.applyChanges(changes);
@@ -535,6 +558,7 @@ export class Call {
     for (const { member } of changes) this.#heldFrames.retryFrames(member.id);
     if (this.#session.stage === "ended") this.#heldFrames.close();
     this.#speaker.handleChange();
+    this.#publishSending();
 
     const size = this.getRosterSize();
     if (size !== this.#publishedSize) this.#events.emit("rosterSize", size);

@@ -50,6 +50,7 @@ export class Speaker {
     this.#starts.add(start);
     this.session.skipsFirstKeyWait = this.#readiness !== undefined;
     this.session.membership?.poll();
+    this.onChange();
     try {
       await readiness.wait(signal);
       if (this.#starts.has(start)) this.#isPaused = false;

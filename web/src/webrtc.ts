@@ -124,7 +124,8 @@ class Attachment {
     this.cleanups.push(() => used.removeEventListener("error", handleFailure));
 
     const { port1, port2 } = new MessageChannel();
-    const options: TransformOptions = { direction, callId: getCallId(call.getTarget()), port: port2, injectedTrailer };
+    const callId = getCallId(call.getTarget());
+    const options: TransformOptions = { direction, callId, port: port2, isMuted: true, injectedTrailer };
     target.transform = new RTCRtpScriptTransform(used, options, [port2]);
     port1.onmessage = ({ data: message }: MessageEvent<WorkerMessage>) => {
       if (message.type === "codecRequest") this.#answerCodecRequest(message.payloadType);
@@ -138,6 +139,11 @@ class Attachment {
     this.#port = port1;
     this.#queue = new TaskQueue((error) => onError(convertToError(error)));
     this.#onError = onError;
+  }
+
+  /** Overtakes the keys that are being exported. */
+  sendMessage(message: PageMessage): void {
+    this.#port.postMessage(message);
   }
 
   sendKeys(createMessage: () => Promise<PageMessage>): void {
@@ -177,12 +183,13 @@ export function attachSender(
       return { type: "senderKey", key: await (options.format ?? sframePageFormat).exportSenderKey(call, track) };
     } catch (error) {
       if (!(error instanceof FrameError)) throw error;
-      return { type: "senderKey", key: undefined, isPaused: ["not-speaking", "not-permitted"].includes(error.code) };
+      return { type: "senderKey", key: undefined };
     }
   };
   // The event also occurs for a key that exists already.
   const removeListener = call.on("senderKey", () => attachment.sendKeys(exportKey));
-  attachment.cleanups.push(removeListener, () => tracks.delete(track));
+  const stopFollowing = call.followSending((isAllowed) => attachment.sendMessage({ type: "sending", isAllowed }));
+  attachment.cleanups.push(removeListener, stopFollowing, () => tracks.delete(track));
   return { close: () => attachment.close({ type: "senderKey", key: undefined }) };
 }
 

@@ -69,3 +69,6 @@
 - [A whole snapshot reported an expired member as departed](snapshot-reports-an-expired-member-as-departed.md)
 - [A joiner listed its own expired membership](late-snapshot-lists-the-own-membership.md)
 - [A device added its own expired membership after an empty delta](own-membership-after-its-end.md)
+- [With LiveKit, a new floor or a reconnection published the hardware that the application had withheld](livekit-reconnection-publishes-the-hardware.md)
+- [After `stopSpeaking`, a speaker was heard until the page's task ended](mute-waits-for-the-page-thread.md)
+- [An unmute sent up to 500 ms of sound from before it](unmute-sends-earlier-frames.md)

@@ -27,3 +27,4 @@
 | [page-corrections](page-corrections.md) | Silenced messages, the end of a ring, and what a reload loses |
 | [closed-notices](closed-notices.md) | Tombstones and withdrawals of invitations and rings |
 | [shares](shares.md) | No account, with its guests, uses up a shared limit |
+| [mutes-across-threads-and-connections](mutes-across-threads-and-connections.md) | The worker's right to send, and the tracks that an application withholds from LiveKit |

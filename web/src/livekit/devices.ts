@@ -15,6 +15,7 @@ import {
 import { convertToError } from "../errors.js";
 import { LocalTracks } from "./local-tracks.js";
 import { ScreenPublisher } from "./screen.js";
+import { getSourceTrack, isWithheld, setMuted } from "./track-mutes.js";
 
 export interface DeviceSelection {
   readonly camera?: boolean;
@@ -31,6 +32,8 @@ interface Device {
   /** It has no `deviceId`; see `#setDeviceId`. */
   captureOptions?: CaptureOptions | undefined;
   publishOptions?: TrackPublishOptions | undefined;
+  /** What the application has last set on a track of the hardware, such as a blur. */
+  processor?: CaptureOptions["processor"];
   /** The latest attempt to capture and publish the device. It resolves to its failure, if any. */
   attempt?: Promise<Error | undefined>;
   /** Whether that attempt still waits for the browser. */
@@ -69,9 +72,16 @@ export class DevicePublisher {
     };
     this.#tracks = new LocalTracks(room, deselectTrack, () => this.#update(), reconnect);
     room.localParticipant.on(ParticipantEvent.ParticipantPermissionsChanged, () => this.handleRightsChange());
+    const followedTracks = new WeakSet<Track>();
     room.localParticipant.on(ParticipantEvent.LocalTrackPublished, ({ track }) => {
       track?.off(TrackEvent.Restarted, this.#adoptDeviceId).on(TrackEvent.Restarted, this.#adoptDeviceId);
       this.#adoptDeviceId(track);
+      const device = track && this.#findDevice(track.source);
+      if (!device || followedTracks.has(track)) return;
+      followedTracks.add(track);
+      track.on(TrackEvent.TrackProcessorUpdate, (processor) => {
+        if (!track.isUserProvided) device.processor = processor as CaptureOptions["processor"];
+      });
     });
     room.on(RoomEvent.ConnectionStateChanged, () => {
       this.#changeCount++;
@@ -118,6 +128,7 @@ export class DevicePublisher {
         const { deviceId, ...otherOptions } = captureOptions as CaptureOptions;
         if (deviceId ?? otherOptions.facingMode) this.#setDeviceId(device, deviceId);
         device.captureOptions = otherOptions;
+        if ("processor" in otherOptions) device.processor = undefined;
       }
       device.publishOptions = publishOptions ?? device.publishOptions;
       this.#selectDevice(device, isEnabled);
@@ -148,17 +159,16 @@ export class DevicePublisher {
   };
 
   #selectDevice(device: Device, isSelected: boolean): void {
-    let hasProvidedTrack = false;
     for (const track of this.#tracks.listTracks(device.source)) {
-      if (this.#tracks.getPhase(track) === "unpublished") this.#tracks.endTrack(track);
-      else if (track.isUserProvided) {
-        // Such as a canvas. It cannot be captured again, and the hardware must not replace it.
-        hasProvidedTrack = true;
-        (isSelected ? track.unmute() : track.mute()).catch(this.onError);
-      } else if (!isSelected || track.isMuted) this.#tracks.endTrack(track);
+      if (!track.isUserProvided) {
+        if (!isSelected || isWithheld(track)) this.#tracks.endTrack(track);
+        continue;
+      }
+      setMuted(track, !isSelected);
+      // These follow the application's own calls that still wait for the track's locks.
+      Promise.all(isSelected ? [track.unmute(), track.resumeUpstream()] : [track.mute()]).catch(this.onError);
     }
-    if (device.track && !this.#tracks.getPhase(device.track)) this.#endCapture(device);
-    device.isSelected = isSelected && (device.isSelected || !hasProvidedTrack);
+    device.isSelected = isSelected;
     device.failedChangeCount = undefined;
     this.#update();
   }
@@ -167,15 +177,20 @@ export class DevicePublisher {
     this.#tracks.removeLostTracks();
     const { state } = this.room;
     for (const device of Object.values(this.#devices)) {
+      // The application has replaced its source.
+      if (device.track?.isUserProvided) device.track = undefined;
       const { track } = device;
       // A publication that a reconnection interrupts would fail only at its timeout.
       const isInterrupted =
         track && state === ConnectionState.Reconnecting && this.#tracks.getPhase(track) === "publishing";
       if (track && (!this.#maySend || isInterrupted || !this.#tracks.getPhase(track))) this.#endCapture(device);
 
-      const isMissing = !device.isRequested && this.#tracks.listTracks(device.source).length === 0;
+      const tracks = this.#tracks.listTracks(device.source);
+      const isMissing = !device.isRequested && tracks.every((other) => this.#tracks.getPhase(other) === "retained");
       const isPossible = state === ConnectionState.Connected && device.failedChangeCount !== this.#changeCount;
-      if (device.isSelected && this.#maySend && isMissing && isPossible) device.attempt = this.#startCapture(device);
+      if (!device.isSelected || !this.#maySend || !isMissing || !isPossible) continue;
+      const retained = tracks.at(-1);
+      device.attempt = retained ? this.#republishTrack(device, retained) : this.#startCapture(device);
     }
   }
 
@@ -183,9 +198,34 @@ export class DevicePublisher {
     const { track } = device;
     if (!track) return;
     device.track = undefined;
-    // A device whose track was muted, by the application or by the SFU, must not return with the next connection.
-    if (track.isMuted) device.isSelected = false;
+    // A device that the application or the SFU has muted must not return with the next connection.
+    if (this.#tracks.getPhase(track) && isWithheld(track)) device.isSelected = false;
     this.#tracks.endTrack(track);
+  }
+
+  async #republishTrack(device: Device, track: LocalTrack): Promise<Error | undefined> {
+    // A failure runs `#update` before it arrives here.
+    device.failedChangeCount = this.#changeCount;
+    try {
+      if (getSourceTrack(track).readyState === "ended") {
+        const remedy = "publish another, or unpublish it to use the hardware";
+        throw new Error(`the track that was published as the ${device.source} has ended: ${remedy}`);
+      }
+      await this.#tracks.publishTrack(track);
+      device.failedChangeCount = undefined;
+      return undefined;
+    } catch (cause) {
+      if (cause instanceof ConnectionError) device.failedChangeCount = undefined;
+      return this.#reportError(cause);
+    } finally {
+      queueMicrotask(() => this.#update());
+    }
+  }
+
+  #reportError(cause: unknown): Error {
+    const error = convertToError(cause);
+    queueMicrotask(() => this.onError(error));
+    return error;
   }
 
   async #startCapture(device: Device): Promise<Error | undefined> {
@@ -195,7 +235,8 @@ export class DevicePublisher {
       track = await this.#requestTrack(device);
       device.isRequested = false;
       if (!track) return undefined;
-      if (!device.isSelected || !this.#maySend) {
+      // The application may have published a track of its own meanwhile.
+      if (!device.isSelected || !this.#maySend || this.#tracks.listTracks(device.source).length > 0) {
         this.#tracks.endTrack(track);
         return undefined;
       }
@@ -208,9 +249,7 @@ export class DevicePublisher {
       if (track && device.track !== track) return undefined;
       // A ConnectionError is the timeout of a request that got no answer, and that spaces the attempts.
       if (!(cause instanceof ConnectionError)) device.failedChangeCount = changeCount;
-      const error = convertToError(cause);
-      queueMicrotask(() => this.onError(error));
-      return error;
+      return this.#reportError(cause);
     } finally {
       this.#update();
     }
@@ -220,7 +259,9 @@ export class DevicePublisher {
     const { localParticipant } = this.room;
     device.isRequested = true;
     try {
-      return (await localParticipant.createTracks({ [device.kind]: device.captureOptions ?? true }))[0];
+      const { captureOptions, processor } = device;
+      const options = processor ? { ...captureOptions, processor } : captureOptions;
+      return (await localParticipant.createTracks({ [device.kind]: options ?? true }))[0];
     } catch (error) {
       localParticipant.emit(ParticipantEvent.MediaDevicesError, convertToError(error), `${device.kind}input`);
       throw error;

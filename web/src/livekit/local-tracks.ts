@@ -10,16 +10,44 @@ import {
   Track,
   type TrackPublishOptions,
 } from "livekit-client";
+import {
+  getSourceTrack,
+  guardTrack,
+  handleNewSender,
+  markInterrupted,
+  muteIfWithheld,
+  setMuted,
+} from "./track-mutes.js";
 
 /** RequestResponse.Reason of LiveKit's protocol, which its client does not export. */
 const reasonNotAllowed = 2;
 
-/** A track is "unpublished" for one microtask, until the cause is known. */
-type Phase = "publishing" | "published" | "unpublished";
+/** A "retained" track is a camera or microphone that the application has provided, and that has lost its publication. */
+type Phase = "publishing" | "published" | "retained";
 
-/** The private method that LiveKit calls for each publication. A full reconnection sets `isRepublish`. */
+interface TrackState {
+  phase: Phase;
+  readonly options: TrackPublishOptions | undefined;
+}
+
+/** Why LiveKit itself unpublishes a track. */
+type Cause = "republication" | "loss";
+
+/** The private members of LocalParticipant that take part in a full reconnection. That sets `isRepublish`. */
 interface Republisher {
+  readonly republishPromise?: Promise<void>;
+  republishAllTracks(...input: unknown[]): Promise<void>;
   publishOrRepublishTrack(...input: [track: LocalTrack, options: unknown, isRepublish?: boolean]): Promise<unknown>;
+}
+
+/** The private method of Room that ends each connection. */
+interface Disconnector {
+  handleDisconnect(...input: unknown[]): void;
+}
+
+/** Such as a canvas. It cannot be captured again, and the hardware must not replace it. */
+function isProvidedDevice({ isUserProvided, source }: LocalTrack): boolean {
+  return isUserProvided && (source === Track.Source.Camera || source === Track.Source.Microphone);
 }
 
 /**
@@ -27,12 +55,17 @@ interface Republisher {
  * publishes it, also after a reconnection, and forgets it if that fails.
  */
 export class LocalTracks {
-  readonly #statesByTrack = new Map<LocalTrack, { phase: Phase }>();
+  readonly #statesByTrack = new Map<LocalTrack, TrackState>();
+  /** Has a track just before LiveKit calls `unpublishTrack` for it. Every other call is the application's. */
+  readonly #causesByTrack = new Map<LocalTrack | MediaStreamTrack, Cause>();
   readonly #endedTracks = new WeakSet<Track>();
   /** The tracks that the SFU has unpublished. It may do that before LiveKit's client knows their SID. */
   readonly #removedSids = new Set<string>();
+  /** The peer connections that each track's sender belongs to. */
+  readonly #transportsByTrack = new WeakMap<Track, unknown>();
   readonly #followedEngines = new WeakSet();
   readonly #publishTrack: Room["localParticipant"]["publishTrack"];
+  readonly #removePublication: Room["localParticipant"]["unpublishTrack"];
   #isClosed = false;
 
   /** `onTurnOff` reports a track that the application has unpublished, or that was lost while muted.
@@ -46,17 +79,20 @@ export class LocalTracks {
     const { localParticipant } = room;
     this.#publishTrack = localParticipant.publishTrack.bind(localParticipant);
     localParticipant.publishTrack = (track, options) => this.publishTrack(track, options);
-    this.#skipEndedRepublications(localParticipant as unknown as Republisher);
+    this.#removePublication = localParticipant.unpublishTrack.bind(localParticipant);
+    localParticipant.unpublishTrack = (track, mustStop) => this.#handleUnpublication(track, mustStop);
+    this.#followReconnections(localParticipant as unknown as Republisher, room as unknown as Disconnector);
     localParticipant
-      .on(ParticipantEvent.LocalSenderCreated, () => this.#followEngine())
-      .on(ParticipantEvent.LocalTrackPublished, ({ track }) => {
+      .on(ParticipantEvent.LocalSenderCreated, (sender, track) => {
+        handleNewSender(track as LocalTrack, sender);
+        this.#transportsByTrack.set(track, room.engine.pcManager);
+        this.#followEngine();
+      })
+      .on(ParticipantEvent.LocalTrackPublished, ({ track, options }) => {
         if (!track) return;
         if (this.#endedTracks.has(track)) queueMicrotask(() => this.#unpublishTrack(track));
         // A prepared publication does not call `publishTrack`.
-        else if (!this.#statesByTrack.has(track)) this.#addTrack(track).phase = "published";
-      })
-      .on(ParticipantEvent.LocalTrackUnpublished, ({ track, trackSid }) => {
-        if (track) this.#handleUnpublication(track, trackSid);
+        else if (this.getPhase(track) !== "publishing") this.#addTrack(track, options).phase = "published";
       });
   }
 
@@ -78,11 +114,15 @@ export class LocalTracks {
       track = new (track.kind === "audio" ? LocalAudioTrack : LocalVideoTrack)(track, track.getConstraints(), true);
     }
     track.source = options?.source ?? track.source;
-    const state = this.#addTrack(track);
+    const [isRetained, wasProvided] = [this.getPhase(track) === "retained", track.isUserProvided];
+    if (isRetained) options ??= this.#statesByTrack.get(track)?.options;
+    const state = this.#addTrack(track, options);
     try {
       return await this.#publishTrack(track, options);
     } catch (error) {
-      this.#statesByTrack.delete(track);
+      // The application's own call fails with the error, but it knows nothing of a republication.
+      if (isRetained || (isProvidedDevice(track) && !wasProvided)) state.phase = "retained";
+      else this.#statesByTrack.delete(track);
       throw error;
     } finally {
       if (state.phase === "publishing") state.phase = "published";
@@ -112,10 +152,13 @@ export class LocalTracks {
       if (track && this.#endedTracks.has(track)) this.#unpublishTrack(track);
     }
     for (const [track, { phase }] of this.#statesByTrack) {
-      if (phase !== "published" || (this.#isPublished(track) && !this.#removedSids.has(track.sid ?? ""))) continue;
-      this.#statesByTrack.delete(track);
-      if (track.isMuted) this.onTurnOff(track);
-      if (this.room.options.stopLocalTrackOnUnpublish) track.stop();
+      // LiveKit also lists a publication that has completed after the end of its connection.
+      const isStale =
+        this.#transportsByTrack.get(track) !== (this.room.engine as Room["engine"] | undefined)?.pcManager;
+      const isLost = isStale || !this.#isPublished(track) || this.#removedSids.has(track.sid ?? "");
+      if (phase !== "published" || !isLost) continue;
+      const isRetained = this.#loseTrack(track);
+      if (!isRetained && this.room.options.stopLocalTrackOnUnpublish) track.stop();
       this.#unpublishTrack(track);
     }
   }
@@ -125,8 +168,15 @@ export class LocalTracks {
     for (const track of this.#statesByTrack.keys()) this.endTrack(track);
   }
 
-  #addTrack(track: LocalTrack) {
-    const state = { phase: "publishing" as Phase };
+  /** The track takes the place of a retained one of its source. */
+  #addTrack(track: LocalTrack, options: TrackPublishOptions | undefined): TrackState {
+    for (const other of this.listTracks(track.source)) {
+      if (other === track || this.getPhase(other) !== "retained") continue;
+      if (getSourceTrack(other) === getSourceTrack(track)) this.#statesByTrack.delete(other);
+      else this.endTrack(other);
+    }
+    guardTrack(track);
+    const state: TrackState = { phase: "publishing", options };
     this.#statesByTrack.set(track, state);
     this.#endedTracks.delete(track);
     return state;
@@ -136,27 +186,75 @@ export class LocalTracks {
     return [...this.room.localParticipant.trackPublications.values()].some((other) => other.track === track);
   }
 
-  /** A disconnection changes the room's state, and the SFU's order reaches `#removedSids`, only after the event. */
-  #handleUnpublication(track: LocalTrack, trackSid: string): void {
+  /** Follows the end of a publication that the application has not asked for. Returns whether the track is retained. */
+  #loseTrack(track: LocalTrack): boolean {
     const state = this.#statesByTrack.get(track);
-    // A reconnection unpublishes each track without stopping it, and publishes it again.
-    if (!state || (this.room.state === ConnectionState.Reconnecting && !track.isStopped)) return;
-    state.phase = "unpublished";
-    queueMicrotask(() => {
-      if (this.#statesByTrack.get(track) !== state) return;
-      this.#statesByTrack.delete(track);
-      const isByApplication = !this.#removedSids.has(trackSid) && this.room.state !== ConnectionState.Disconnected;
-      if (isByApplication || track.isMuted) this.onTurnOff(track);
-      this.onChange();
-    });
+    muteIfWithheld(track);
+    if (track.isMuted) this.onTurnOff(track);
+    if (state && isProvidedDevice(track)) state.phase = "retained";
+    else this.#statesByTrack.delete(track);
+    return this.#statesByTrack.has(track);
   }
 
-  /** A full reconnection lists the tracks before it publishes them again, and would announce one that has ended since. */
-  #skipEndedRepublications(participant: Republisher): void {
+  /** Replaces LiveKit's `unpublishTrack`. */
+  #handleUnpublication(
+    target: LocalTrack | MediaStreamTrack,
+    mustStop = this.room.options.stopLocalTrackOnUnpublish,
+  ): Promise<LocalTrackPublication | undefined> {
+    const cause = this.#causesByTrack.get(target);
+    this.#causesByTrack.delete(target);
+    const track = [...this.#statesByTrack.keys()].find(
+      (other) => other === target || other.mediaStreamTrack === target,
+    );
+    if (!track) return this.#removePublication(target, mustStop);
+    if (cause === "republication") muteIfWithheld(track);
+    else if (cause === "loss") mustStop = !this.#loseTrack(track) && mustStop;
+    else this.#withdrawTrack(track, mustStop);
+    if (cause !== "republication") queueMicrotask(this.onChange);
+    return this.#removePublication(track, mustStop);
+  }
+
+  #withdrawTrack(track: LocalTrack, mustStop: boolean): void {
+    const isRetained = this.getPhase(track) === "retained";
+    this.#statesByTrack.delete(track);
+    this.#endedTracks.add(track);
+    this.onTurnOff(track);
+    if (this.#isPublished(track)) return;
+    // LiveKit ignores the call, or defers it, for a track that it is about to publish.
+    if (mustStop) this.endTrack(track);
+    else if (!isRetained) setMuted(track, true);
+  }
+
+  /** Runs a method of LiveKit that unpublishes each track before its first wait. */
+  #runWithCause<Result>(cause: Cause, run: () => Result): Result {
+    for (const { track } of this.room.localParticipant.trackPublications.values()) {
+      if (track) this.#causesByTrack.set(track, cause);
+    }
+    try {
+      return run();
+    } finally {
+      this.#causesByTrack.clear();
+    }
+  }
+
+  #followReconnections(participant: Republisher, room: Disconnector): void {
+    const handleDisconnect = room.handleDisconnect.bind(room);
+    room.handleDisconnect = (...input) => this.#runWithCause("loss", () => handleDisconnect(...input));
+    const republishAllTracks = participant.republishAllTracks.bind(participant);
+    participant.republishAllTracks = async (...input) => {
+      while (participant.republishPromise) await participant.republishPromise;
+      return this.#runWithCause("republication", () => republishAllTracks(...input));
+    };
+    // A full reconnection lists the tracks before it publishes them again, and would announce one that has ended since.
     const publish = participant.publishOrRepublishTrack.bind(participant);
     participant.publishOrRepublishTrack = (...input) => {
       const [track, , isRepublish] = input;
-      return isRepublish && this.#endedTracks.has(track) ? Promise.resolve() : publish(...input);
+      if (!isRepublish) return publish(...input);
+      if (this.#endedTracks.has(track)) return Promise.resolve();
+      return publish(...input).catch((error: unknown) => {
+        markInterrupted(track);
+        throw error;
+      });
     };
   }
 
@@ -168,7 +266,7 @@ export class LocalTracks {
   #unpublishTrack(track: LocalTrack): void {
     if (this.room.state === ConnectionState.Reconnecting && track.sender?.transport?.state !== "closed") return;
     // A failure of the negotiation makes LiveKit reconnect.
-    if (this.#isPublished(track)) this.room.localParticipant.unpublishTrack(track).catch(() => undefined);
+    if (this.#isPublished(track)) this.#removePublication(track, track.isStopped).catch(() => undefined);
   }
 
   /** Runs before each publication, because a disconnection replaces the engine. */
@@ -181,7 +279,11 @@ export class LocalTracks {
     if (this.#followedEngines.has(engine)) return;
     this.#followedEngines.add(engine);
     this.#removedSids.clear();
-    engine.on(EngineEvent.LocalTrackUnpublished, ({ trackSid }) => this.#removedSids.add(trackSid));
+    engine.prependListener(EngineEvent.LocalTrackUnpublished, ({ trackSid }) => {
+      this.#removedSids.add(trackSid);
+      const track = localParticipant.trackPublications.get(trackSid)?.track;
+      if (track) this.#causesByTrack.set(track, "loss");
+    });
     // LiveKit's client ignores a refusal, and its server would take the refused track's offer for the next track's.
     engine.on(EngineEvent.SignalRequestResponse, ({ request, reason }) => {
       if (request.case === "addTrack" && reason.valueOf() === reasonNotAllowed) this.reconnect();

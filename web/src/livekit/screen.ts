@@ -21,8 +21,7 @@ export class ScreenPublisher {
   ) {}
 
   async startSharing(captureOptions?: ScreenShareCaptureOptions, publishOptions?: TrackPublishOptions): Promise<void> {
-    const { tracks } = this;
-    const track = tracks.listTracks(Track.Source.ScreenShare).find((other) => tracks.getPhase(other) !== "unpublished");
+    const [track] = this.tracks.listTracks(Track.Source.ScreenShare);
     if (!track) this.#attempt ??= this.#shareScreen(captureOptions, publishOptions);
     await Promise.all([this.#attempt, track?.unmute()]);
   }

@@ -27,6 +27,10 @@ export class FrameTransform {
   /** Whether a wait for a key has timed out, and no frame has passed since. */
   #hasTimedOut = false;
   #reportedAtMs = -Infinity;
+  /** Identifies the present period in which sending is allowed. It is undefined between two periods. */
+  #sendingPeriod: object | undefined;
+  /** Settles when the last outgoing frame has passed or failed. */
+  #lastEncryption: Promise<unknown> = Promise.resolve();
   #encryptor: Encryptor | undefined;
   #sender: string | undefined;
   /** Whether the sender has no right to send. */
@@ -40,16 +44,17 @@ export class FrameTransform {
     private readonly heldFrames: HeldFrames<FrameTransform, Bytes | undefined>,
     private readonly format = sframeFormat,
   ) {
+    if (!options.isMuted) this.#sendingPeriod = {};
     options.port.onmessage = ({ data }: MessageEvent<PageMessage>) => this.#handleMessage(data);
   }
 
   /**
-   * Returns the frame to pass on, or undefined to drop it. A call for an outgoing frame must wait for the previous one.
-   * One for an incoming frame must not, because that may be held until its key arrives.
+   * Returns the frame to pass on, or undefined to drop it. Call it as each frame arrives, without waiting for the previous
+   * one. Outgoing frames settle in order. An incoming one may be held until its key arrives.
    */
   async transformFrame(data: Bytes, payloadType: number | undefined): Promise<Bytes | undefined> {
     try {
-      if (this.options.direction === "encrypt") return await this.#convertFrame(data, payloadType);
+      if (this.options.direction === "encrypt") return await this.#encryptFrame(data, payloadType);
       const trailer = this.options.injectedTrailer ?? emptyBytes;
       if (trailer.length > 0 && trailer.every((byte, index) => data.at(index - trailer.length) === byte))
         return undefined;
@@ -58,6 +63,18 @@ export class FrameTransform {
       if (error instanceof FrameError) return undefined;
       throw error;
     }
+  }
+
+  async #encryptFrame(data: Bytes, payloadType: number | undefined): Promise<Bytes | undefined> {
+    const period = this.#sendingPeriod;
+    if (!period) return undefined;
+    const isCurrent = () => period === this.#sendingPeriod;
+    const encryption = this.#lastEncryption.then(() =>
+      isCurrent() ? this.#convertFrame(data, payloadType) : undefined,
+    );
+    this.#lastEncryption = encryption.catch(() => undefined);
+    const frame = await encryption;
+    return isCurrent() ? frame : undefined;
   }
 
   async #convertFrame(data: Bytes, payloadType: number | undefined): Promise<Bytes | undefined> {
@@ -128,10 +145,10 @@ export class FrameTransform {
     }
     if (message.type === "receiverKeys") this.#isForbidden = message.isForbidden ?? false;
     if (message.type === "track") this.#trackAnswer.resolve(message.isGranted);
+    else if (message.type === "sending") this.#sendingPeriod = message.isAllowed ? {} : undefined;
     else if (message.type === "receiverKeys") this.#setReceiverKeys(message.keys);
     else if (message.key && this.#encryptor) this.#encryptor.updateKey(message.key);
     else this.#encryptor = message.key && this.format.createEncryptor(message.key);
-    if (message.type === "senderKey" && message.isPaused) this.#hasTimedOut = true;
     this.#wakeFrame?.();
   }
 

@@ -10,6 +10,8 @@ export interface TransformOptions {
   /** Identifies the Call within the page. Transforms with the same `callId` share their replay windows. */
   readonly callId: number;
   readonly port: MessagePort;
+  /** Whether sending is forbidden until the first "sending" message, which can arrive after a frame. */
+  readonly isMuted?: boolean;
   readonly injectedTrailer?: Uint8Array | undefined;
 }
 
@@ -19,8 +21,10 @@ export interface CallEndMessage {
 }
 
 export type PageMessage =
-  /** Without a key, the device must not send. With `isPaused`, no frame may wait for the next key either. */
-  | { readonly type: "senderKey"; readonly key: ExportedSenderKey | undefined; readonly isPaused?: boolean }
+  /** Without a key, the device must not send. */
+  | { readonly type: "senderKey"; readonly key: ExportedSenderKey | undefined }
+  /** An outgoing frame passes only if sending is allowed from its arrival to its encryption. */
+  | { readonly type: "sending"; readonly isAllowed: boolean }
   /** All the keys that may decrypt, which are of one sender. With `isForbidden`, it has no right to send. */
   | { readonly type: "receiverKeys"; readonly keys: readonly ExportedKey[]; readonly isForbidden?: boolean }
   /** Answers "codecRequest". It has no codec if the payload type has none that is supported. */

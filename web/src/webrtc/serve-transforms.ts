@@ -67,10 +67,8 @@ function startTransform(transformer: Transformer, format: FrameFormat): void {
     controller.enqueue(frame);
   }
   const stream = new TransformStream<EncodedFrame, EncodedFrame>({
-    async transform(frame, controller) {
-      const passage = passFrame(frame, controller);
-      if (options.direction === "encrypt") await passage;
-      else passage.catch((error: unknown) => controller.error(error));
+    transform(frame, controller) {
+      passFrame(frame, controller).catch((error: unknown) => controller.error(error));
     },
   });
   // The streams also end with an error when their peer connection closes.

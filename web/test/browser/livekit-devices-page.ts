@@ -2,13 +2,28 @@
 
 import { type Call, Client } from "@rollcall/client";
 import { attachLiveKit, type LiveKitAttachment } from "@rollcall/client/livekit";
-import { CriticalTimers, RoomEvent, type SimulationScenario, Track } from "livekit-client";
+import {
+  ConnectionState,
+  CriticalTimers,
+  type LocalTrack,
+  RoomEvent,
+  type SimulationScenario,
+  Track,
+} from "livekit-client";
 
 import { Deferred } from "../../src/events.js";
 
 export type Source = "camera" | "microphone";
-/** The ways in which an application turns a device on or off. The last two only turn it off. */
-export type Method = "setDevices" | "setEnabled" | "unpublishTrack" | "mute";
+/** The ways in which an application turns a device on or off. Only the first two turn it on. */
+export type Method =
+  | "setDevices"
+  | "setEnabled"
+  | "unpublishTrack"
+  | "unpublishWithoutStop"
+  | "mute"
+  | "pauseUpstream"
+  | "disable"
+  | "stop";
 
 const getSource = ({ kind }: MediaStreamTrack): Source => (kind === "audio" ? "microphone" : "camera");
 const isLive = ({ readyState }: MediaStreamTrack) => readyState === "live";
@@ -17,6 +32,11 @@ let call: Call;
 let media: LiveKitAttachment;
 /** The application's latest call for each device. LiveKit's `mute` may keep a disabled track. */
 const selection: Record<Source, "on" | "off" | "muted"> = { camera: "off", microphone: "off" };
+/** The track that was published last. It is also known while a reconnection has unpublished it. */
+const lastTracks: Partial<Record<Source, LocalTrack>> = {};
+/** The track that has a canvas of the application in place of the camera. */
+let providedTrack: LocalTrack | undefined;
+const providedCaptures: MediaStreamTrack[] = [];
 const violations = new Set<string>();
 const captures: MediaStreamTrack[] = [];
 const connections: RTCPeerConnection[] = [];
@@ -36,6 +56,7 @@ const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDev
 navigator.mediaDevices.getUserMedia = async (constraints) => {
   const source = constraints?.audio ? "microphone" : "camera";
   if (selection[source] === "off") violations.add(`the ${source} is requested while it is off`);
+  if (source === "camera" && providedTrack) violations.add("the camera is requested in place of a canvas");
   pendingRequestCount++;
   try {
     await prompt.promise;
@@ -101,7 +122,10 @@ const device = {
       onError: () => undefined,
     });
     media.room.on(RoomEvent.TrackSubscribed, (track) => track.attach());
-    media.room.on(RoomEvent.LocalTrackPublished, () => publicationCount++);
+    media.room.on(RoomEvent.LocalTrackPublished, ({ track }) => {
+      publicationCount++;
+      if (track && track.source !== Track.Source.ScreenShare) lastTracks[getSource(track.mediaStreamTrack)] = track;
+    });
     await media.waitConnected();
     return call.getMembershipId() ?? "";
   },
@@ -109,20 +133,45 @@ const device = {
   async select(source: Source, isOn: boolean, method: Method = "setDevices"): Promise<void> {
     const { localParticipant } = media.room;
     const trackSource = source === "camera" ? Track.Source.Camera : Track.Source.Microphone;
-    const track = localParticipant.getTrackPublication(trackSource)?.track;
+    const published = localParticipant.getTrackPublication(trackSource)?.track;
+    const isRepublishing = media.room.state === ConnectionState.Reconnecting && !lastTracks[source]?.isStopped;
+    const track = published ?? (isRepublishing ? lastTracks[source] : undefined);
+    // The application could not turn a canvas on again after it has stopped or disabled it.
+    if (track?.isUserProvided && (method === "stop" || method === "disable")) method = "pauseUpstream";
     if (isOn) selection[source] = "on";
     if (method === "setDevices") media.setDevices({ [source]: isOn });
     else if (isOn || method === "setEnabled" || !track) {
       const name = source === "camera" ? "setCameraEnabled" : "setMicrophoneEnabled";
       localParticipant[name](isOn).catch(() => undefined);
-    } else if (method === "unpublishTrack") localParticipant.unpublishTrack(track).catch(() => undefined);
-    else {
-      await track.mute();
+    } else if (method === "unpublishTrack" || method === "unpublishWithoutStop") {
+      localParticipant.unpublishTrack(track, method === "unpublishTrack").catch(() => undefined);
+      if (track === providedTrack) {
+        providedTrack = undefined;
+        // The application owns it, so nothing else ends its captures.
+        setTimeout(() => track.stop(), 50);
+      }
+      lastTracks[source] = undefined;
+    } else {
+      if (method === "disable") track.mediaStreamTrack.enabled = false;
+      else if (method === "stop") track.stop();
+      else await track[method]().catch(() => undefined);
       selection[source] = "muted";
       return;
     }
     if (!isOn) selection[source] = "off";
     checkSenders();
+  },
+
+  /** Puts a canvas in place of the camera, if that is on and published. */
+  async replaceCamera(): Promise<void> {
+    const track = media.room.localParticipant.getTrackPublication(Track.Source.Camera)?.track;
+    if (!track || track.isUserProvided || selection.camera !== "on" || media.room.state !== ConnectionState.Connected)
+      return;
+    const [canvas] = (await captureCanvas()).getTracks();
+    if (!canvas) throw new Error("the canvas has no track");
+    providedCaptures.push(canvas);
+    providedTrack = track;
+    await track.replaceTrack(canvas, true);
   },
 
   async selectAll(isOn: boolean, method?: Method): Promise<void> {
@@ -136,6 +185,12 @@ const device = {
     await media.room.simulateScenario("full-reconnect");
     await unpublication;
     await device.selectAll(false, method);
+    await reconnection;
+  },
+
+  async reconnect(): Promise<void> {
+    const reconnection = new Promise<void>((resolve) => media.room.once(RoomEvent.Reconnected, resolve));
+    await media.room.simulateScenario("full-reconnect");
     await reconnection;
   },
 
@@ -219,6 +274,10 @@ const device = {
     publicationCount,
     earlyWithdrawalCount,
     capturedSources: captures.filter(isLive).map(getSource).sort(),
+    isCanvasPublished: providedCaptures.some(
+      (canvas) =>
+        canvas === media.room.localParticipant.getTrackPublication(Track.Source.Camera)?.track?.mediaStreamTrack,
+    ),
     violations: [...violations],
   }),
 

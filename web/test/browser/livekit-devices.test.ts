@@ -100,7 +100,9 @@ test("the SFU turns no device on", async (context) => {
 
 test("a device that is turned off during a reconnection stays off", async (context) => {
   const call = await startCall(context);
-  for (const [index, method] of (["setDevices", "setEnabled"] as const).entries()) {
+  for (const [index, method] of (
+    ["setDevices", "setEnabled", "unpublishTrack", "unpublishWithoutStop"] as const
+  ).entries()) {
     const publicationCount = 2 * (index + 1);
     await call.waitForStatus({ publicationCount });
     await call.speaker.turnOffInReconnection(method);
@@ -145,6 +147,40 @@ test("devices that are unpublished together stay off", async (context) => {
   await call.waitForStatus({ canPublish: false });
   await call.giveFloor();
   await call.waitForStatus({ canPublish: true });
+  await call.waitUntilOff();
+});
+
+test("neither a new floor nor a reconnection sends what the application has withheld", async (context) => {
+  const call = await startCall(context);
+  const renewFloor = async () => {
+    await call.takeFloor();
+    await call.waitForStatus({ canPublish: false });
+    await call.giveFloor();
+    await call.waitForStatus({ canPublish: true });
+  };
+  const reconnect = () => call.speaker.reconnect();
+  for (const method of ["pauseUpstream", "disable", "stop"] as const) {
+    for (const causeFault of [renewFloor, reconnect]) {
+      await call.speaker.selectAll(false, method);
+      await causeFault();
+      await sleep(200);
+      await call.waitForStatus({ pendingRequestCount: 0 });
+      await call.speaker.selectAll(true);
+      await call.waitForMedia();
+    }
+  }
+  await call.speaker.replaceCamera();
+  for (const isOn of [true, false]) {
+    await call.speaker.select("camera", isOn);
+    await renewFloor();
+    await call.speaker.simulate("server-leave");
+    await call.waitForStatus({ roomState: "disconnected" });
+    await call.waitForStatus({ roomState: "connected" });
+    if (!isOn) await call.speaker.select("camera", true);
+    await call.waitForMedia();
+    await call.waitForStatus({ isCanvasPublished: true });
+  }
+  await call.speaker.hangUp("leave");
   await call.waitUntilOff();
 });
 
@@ -215,6 +251,7 @@ test("the media outlives a download, the back/forward cache and a freeze", async
 
 const source = fc.constantFrom("camera", "microphone");
 const method = fc.constantFrom("setDevices", "setEnabled", "unpublishTrack", "mute");
+const otherMethod = fc.constantFrom("unpublishWithoutStop", "pauseUpstream", "pauseUpstream", "disable", "stop");
 const step = fc.oneof(
   { weight: 8, arbitrary: fc.record({ name: fc.constant("select"), source, isOn: fc.boolean(), method }) },
   { weight: 2, arbitrary: fc.record({ name: fc.constant("select"), source, isOn: fc.constant(true), method }) },
@@ -232,13 +269,26 @@ const step = fc.oneof(
     }),
   },
 );
+/** It adds the ways to withhold a device that are no selection. */
+const extendedStep = fc.oneof(
+  { weight: 6, arbitrary: step },
+  { weight: 1, arbitrary: fc.record({ name: fc.constant("select"), source, isOn: fc.constant(true), method }) },
+  {
+    weight: 1,
+    arbitrary: fc.record({ name: fc.constant("select"), source, isOn: fc.constant(false), method: otherMethod }),
+  },
+  { weight: 1, arbitrary: fc.record({ name: fc.constant("replaceCamera") }) },
+);
 const pausesMs = [0, 0, 10, 30, 100, 400];
 
-// LIVEKIT_SEEDS=4,5,6 runs other seeds.
-for (const seed of (process.env.LIVEKIT_SEEDS ?? "1,2,3").split(",").map(Number)) {
+// LIVEKIT_SEEDS=5,6,7 runs other seeds. Those above 3 take the extended steps.
+for (const seed of (process.env.LIVEKIT_SEEDS ?? "1,2,3,4").split(",").map(Number)) {
   test(`overlapping calls, reconnections and floors of seed ${seed} turn nothing on, and lose nothing`, async (context) => {
     const call = await startCall(context);
-    const steps = fc.sample(fc.tuple(step, fc.constantFrom(...pausesMs)), { seed, numRuns: 120 });
+    const steps = fc.sample(fc.tuple(seed > 3 ? extendedStep : step, fc.constantFrom(...pausesMs)), {
+      seed,
+      numRuns: 120,
+    });
     for (const [index, [step, pauseMs]] of steps.entries()) {
       if (step.name === "select") await call.speaker.select(step.source, step.isOn, step.method);
       else if (step.name === "simulate") await call.speaker.simulate(step.scenario);

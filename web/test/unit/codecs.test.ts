@@ -163,9 +163,11 @@ test("a new speaker's frames wait 5 s for their key, and pass in order", async (
 
 test("a frame from a pause is not sent when the speaker resumes at once", async () => {
   const sender = createTransform("encrypt", { mimeType: "audio/opus" });
-  sender.sendMessage({ type: "senderKey", key: undefined, isPaused: true });
+  sender.sendMessage({ type: "sending", isAllowed: false });
+  sender.sendMessage({ type: "senderKey", key: undefined });
   const result = sender.transformFrame(Uint8Array.of(1));
   await setImmediate();
+  sender.sendMessage({ type: "sending", isAllowed: true });
   sender.sendMessage({ type: "senderKey", key: createKey() });
   assert.equal(await result, undefined);
   assert.ok(await sender.transformFrame(Uint8Array.of(2)));

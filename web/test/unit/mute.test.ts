@@ -7,6 +7,7 @@ import fc from "fast-check";
 import { StageRole } from "../../src/generated/rollcall/v1/event_pb.js";
 import { type Call, LeaveReason } from "../../src/index.js";
 import { joinListener } from "../support/scripted-listener.js";
+import { attachScriptedSender } from "../support/scripted-worker.js";
 import { waitUntil } from "../support/wait.js";
 
 const plaintext = Uint8Array.of(1);
@@ -54,7 +55,7 @@ const roleNames: Record<number, string> = {
   [StageRole.SILENCED]: "silenced",
 };
 
-test("no order of calls, aborts, replies and roles lets a muted device encrypt", async () => {
+test("no order of calls, aborts, replies and roles lets a muted device encrypt, or its worker send", async () => {
   const names = [
     "start",
     "abort",
@@ -66,17 +67,25 @@ test("no order of calls, aborts, replies and roles lets a muted device encrypt",
     "answer",
     "silence",
     "floor",
+    "publish",
   ] as const;
   const property = fc.asyncProperty(fc.array(fc.constantFrom(...names), { minLength: 20 }), async (actions) => {
     const { call, clock, changeEntry, answerUpdate } = await joinStage();
     // An unmute counts from its call, unless it fails or a mute follows. An update does not undo stopSpeaking.
     const unmutes = new Set<number>();
     let [isStopped, controller] = [false, new AbortController()];
+    let worker = attachScriptedSender(call);
+    /** The actions after which the worker got a frame while muted, and sent it then or later. */
+    const leakIndexes: number[] = [];
+    const captureFrame = (index: number) => {
+      const frame = worker.captureFrame();
+      if (unmutes.size === 0) void frame.then((data) => data && leakIndexes.push(index));
+    };
     for (const [index, action] of actions.entries()) {
       if (action === "start" || (action === "send" && !isStopped)) unmutes.add(index);
       if (action === "stop" || action === "listen") unmutes.clear();
       if (action === "start" || action === "stop") isStopped = action === "stop";
-      await {
+      const completion = {
         start: () => void call.startSpeaking(controller.signal).catch(() => unmutes.delete(index)),
         abort: () => (controller.abort(), (controller = new AbortController())),
         stop: () => call.stopSpeaking(),
@@ -86,9 +95,14 @@ test("no order of calls, aborts, replies and roles lets a muted device encrypt",
         answer: answerUpdate,
         silence: () => changeEntry({ stageRole: StageRole.SILENCED }),
         floor: () => changeEntry({ stageRole: StageRole.FLOOR }),
+        publish: () => (worker.close(), void (worker = attachScriptedSender(call))),
       }[action]();
+      // The worker gets this frame while the page's task still runs, as under a dialog.
+      captureFrame(index);
+      await completion;
       await clock.advance(0);
       if (unmutes.size === 0) assert.equal(await canEncrypt(call), false, `after action ${index}`);
+      captureFrame(index);
     }
     await changeEntry({ stageRole: StageRole.FLOOR });
     let hasStarted = false;
@@ -96,16 +110,21 @@ test("no order of calls, aborts, replies and roles lets a muted device encrypt",
     await waitUntil("the start", 30_000, async () => !(await answerUpdate()) && hasStarted);
     await started;
     await call.encrypt(plaintext);
+    await worker.waitUntilSending();
+    worker.close();
+    assert.deepEqual(leakIndexes, []);
     call.close();
   });
   await fc.assert(property, { seed: 1, numRuns: 40 });
 });
 
-for (const [name, mute] of Object.entries<(call: Call) => unknown>({
+const mutes: Record<string, (call: Call) => unknown> = {
   stopSpeaking: (call) => call.stopSpeaking(),
   "an update to a listener": (call) => call.update({ isSender: false }).catch(ignoreError),
   leave: (call) => call.leave().catch(ignoreError),
-})) {
+};
+
+for (const [name, mute] of Object.entries(mutes)) {
   test(`an export or a frame that ${name} overtakes fails`, async () => {
     const { call, answerUntilSending } = await joinStage();
     await Promise.all([call.startSpeaking(), answerUntilSending()]);
@@ -117,6 +136,21 @@ for (const [name, mute] of Object.entries<(call: Call) => unknown>({
       ["rejected", "rejected"],
     );
     call.close();
+  });
+}
+
+for (const [name, mute] of Object.entries(mutes)) {
+  test(`the worker learns of ${name} before that returns`, async () => {
+    const { call, answerUntilSending } = await joinStage();
+    const worker = attachScriptedSender(call);
+    await Promise.all([call.startSpeaking(), answerUntilSending()]);
+    await worker.waitUntilSending();
+    const earlierFrame = worker.captureFrame();
+    mute(call);
+    const frames = await Promise.all([earlierFrame, worker.captureFrame()]);
+    worker.close();
+    call.close();
+    assert.deepEqual(frames, [undefined, undefined]);
   });
 }
 
