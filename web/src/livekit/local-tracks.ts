@@ -84,7 +84,7 @@ export class LocalTracks {
     this.#followReconnections(localParticipant as unknown as Republisher, room as unknown as Disconnector);
     localParticipant
       .on(ParticipantEvent.LocalSenderCreated, (sender, track) => {
-        handleNewSender(track as LocalTrack, sender);
+        handleNewSender(track, sender);
         this.#transportsByTrack.set(track, room.engine.pcManager);
         this.#followEngine();
       })

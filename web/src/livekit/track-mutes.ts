@@ -1,7 +1,7 @@
 // LiveKit keeps only `isMuted` when it replaces a track's source or sender. So a track that the application withholds in
 // any other way is muted before such a replacement.
 
-import { type LocalTrack, TrackEvent } from "livekit-client";
+import { type LocalTrack, type Track, TrackEvent } from "livekit-client";
 
 /** The members of LocalTrack that are not public. */
 interface TrackInternals {
@@ -19,13 +19,13 @@ interface TrackState {
   sender?: RTCRtpSender;
 }
 
-const statesByTrack = new WeakMap<LocalTrack, TrackState>();
-const getInternals = (track: LocalTrack) => track as unknown as TrackInternals;
+const statesByTrack = new WeakMap<Track, TrackState>();
+const getInternals = (track: Track) => track as unknown as TrackInternals;
 /** Unlike `track.mediaStreamTrack`, it is never a processor's output. */
 export const getSourceTrack = (track: LocalTrack) => getInternals(track)._mediaStreamTrack;
 
 /** Takes effect before it returns. LiveKit's own methods wait for a lock, so for the end of the page's task. */
-export function setMuted(track: LocalTrack, isMuted: boolean): void {
+export function setMuted(track: Track, isMuted: boolean): void {
   getInternals(track).setTrackMuted(isMuted);
 }
 
@@ -47,7 +47,7 @@ export function markInterrupted(track: LocalTrack): void {
 }
 
 /** Must follow the creation of each sender, which LiveKit gives the track whether or not it is paused. */
-export function handleNewSender(track: LocalTrack, sender: RTCRtpSender): void {
+export function handleNewSender(track: Track, sender: RTCRtpSender): void {
   const state = statesByTrack.get(track);
   if (!state) return;
   if (state.isPaused) setMuted(track, true);
