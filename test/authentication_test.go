@@ -135,6 +135,7 @@ type identityProvider struct {
 	chain *atomic.Pointer[[][]byte]
 	// signToken returns a token of user "7" with further headers and claims.
 	signToken func(headers map[jose.HeaderKey]any, claims map[string]any) string
+	stop      func()
 }
 
 func startIdentityProvider(t *testing.T) identityProvider {
@@ -154,7 +155,7 @@ func startIdentityProvider(t *testing.T) identityProvider {
 		requireSuccess(t, err)
 		return token
 	}
-	return identityProvider{server.URL, signToken(nil, map[string]any{}), chain, signToken}
+	return identityProvider{server.URL, signToken(nil, map[string]any{}), chain, signToken, server.Close}
 }
 
 // createNegativeSerialChain returns an "x5c" value whose certificate has a negative serial number, which crypto/x509 does not write.
@@ -292,6 +293,20 @@ func TestNewNodesAcceptTheProviderOfANewServer(t *testing.T) {
 	north.waitForOutput("3 nodes vote", "status")
 	for _, node := range slices.Backward(nodes) {
 		node.waitForOutput(":north.test", "room", "create", "--token", provider.token)
+	}
+}
+
+func TestNodesThatStartEmptyDuringAnOutageOfTheProviderAcceptItsTokens(t *testing.T) {
+	t.Parallel()
+	north, _ := startTwoOperators(t, executable)
+	provider := startIdentityProvider(t)
+	north.startWithProvider(provider, "")
+	roomID := north.runCommand("room", "create", "--token", provider.token)
+	provider.stop()
+	nodes, _ := growToThreeNodes(t, north)
+	for _, node := range nodes {
+		node.waitUntilReady()
+		node.joinWithToken(roomID, provider.token, client.JoinOptions{}).Close()
 	}
 }
 

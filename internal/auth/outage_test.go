@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -26,6 +28,23 @@ func TestDocumentWithoutAKeyListKeepsTheCachedKeys(t *testing.T) {
 			expected = accepted
 		}
 		checkToken(t, authenticator, document, token, expected)
+	}
+}
+
+func TestOnlyAProviderWithoutKeysImportsThem(t *testing.T) {
+	p := startProvider(t)
+	source, empty, withdrawn, token := p.newAuthenticator("sub"), p.newAuthenticator("sub"), p.newAuthenticator("sub"), p.signToken(p.Keypair, nil)
+	checkToken(t, source, "the source", token, accepted)
+	withdrawn.providers[0].client.Transport = keyDocumentTransport(`{"keys": []}`)
+	checkToken(t, withdrawn, "withdrawn keys", token, unauthenticated)
+	p.runLocked(func() { p.isDown = true })
+	for target, expected := range map[*Authenticator]pb.ErrorCode{empty: accepted, withdrawn: pb.ErrorCode_ERROR_CODE_UNAVAILABLE} {
+		var exported bytes.Buffer
+		if err := cmp.Or(source.ExportKeys(&exported), target.ImportKeys(&exported)); err != nil || target.LacksKeys() {
+			t.Fatalf("the import returned %v, and LacksKeys is %v", err, target.LacksKeys())
+		}
+		checkToken(t, target, "after the import", token, expected)
+		checkToken(t, target, "after a failed fetch", token, expected)
 	}
 }
 

@@ -46,7 +46,7 @@ type provider struct {
 	logger   *slog.Logger
 	client   *http.Client
 
-	// fetches runs one fetch at a time, and only a fetch stores to cache.
+	// fetches runs one fetch at a time.
 	fetches singleflight.Group
 	cache   atomic.Pointer[keyCache]
 	// fetchCount counts the fetches that have begun to send requests.
@@ -129,22 +129,34 @@ func (p *provider) refreshKeys(previous *keyCache) *keyCache {
 	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 	defer cancel()
 	_ = p.clock.Sleep(ctx, previous.attemptedAt.Add(minFetchInterval).Sub(p.clock.Now())) // fetchKeys reports an ended ctx.
-	next := *previous
-	next.fetchNumber = p.fetchCount.Add(1)
+	fetchNumber := p.fetchCount.Add(1)
 	encodedKeys, err := p.fetchKeys(ctx)
 
-	next.attemptedAt, next.failure = p.clock.Now(), err
-	if err == nil {
-		next.keys, next.refusals = decodeKeySet(encodedKeys)
-		next.fetchedAt = next.attemptedAt
-	} else if previous.failure == nil {
+	if err != nil && previous.failure == nil {
 		p.logger.Warn("cannot fetch the keys of the OIDC provider", "issuer", p.settings.Issuer, "error", err)
 	}
-	p.cache.Store(&next)
+	next := p.changeCache(func(cache *keyCache) {
+		cache.fetchNumber, cache.attemptedAt, cache.failure = fetchNumber, p.clock.Now(), err
+		if err == nil {
+			cache.keys, cache.refusals = decodeKeySet(encodedKeys)
+			cache.fetchedAt = cache.attemptedAt
+		}
+	})
 	if err == nil {
 		p.requestSave()
 	}
-	return &next
+	return next
+}
+
+// changeCache replaces the cache with a changed copy, and returns that. It may call change again.
+func (p *provider) changeCache(change func(*keyCache)) *keyCache {
+	for {
+		previous := p.cache.Load()
+		next := *previous
+		if change(&next); p.cache.CompareAndSwap(previous, &next) {
+			return &next
+		}
+	}
 }
 
 func (p *provider) fetchKeys(ctx context.Context) ([]json.RawMessage, error) {

@@ -71,6 +71,7 @@ func (k *keyRoutes) run(ctx context.Context) {
 		edgelink.Mesh{Router: k.router, Links: s.nodes.links, ListAddresses: k.listMeshAddresses, Clock: s.Clock}.Run(ctx)
 	})
 	tasks.Go(func() { s.nodes.forwardPeers(ctx, k.network) })
+	tasks.Go(func() { runProviderKeyExchange(ctx, s, k.listMeshAddresses) })
 	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
 		status, now := s.getNodeStatus(), s.Clock.Now()
 		k.mutex.Lock()

@@ -49,9 +49,12 @@ const (
 	PurposeLeases Purpose = "rollcall-node-leases/1"
 	// PurposeKeepAlives passes the same between nodes that have no leader, also from one that was cut off.
 	PurposeKeepAlives Purpose = "rollcall-node-keep-alives/1"
+	// PurposeProviderKeys passes the public keys of the OIDC providers to a node that has none.
+	PurposeProviderKeys Purpose = "rollcall-node-provider-keys/1"
 )
 
 var purposes = []Purpose{
+	PurposeProviderKeys,
 	PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeLeases, PurposeKeepAlives, purposeSpare,
 	PurposeKeys, PurposeDeviceNode, purposeTunnel,
 }
