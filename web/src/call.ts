@@ -1,7 +1,7 @@
 import { clone } from "@bufbuild/protobuf";
 import { bindMethods } from "./bind.js";
 import { type Bytes, copyBytes } from "./bytes.js";
-import { millisecond } from "./clock.js";
+import { millisecond, second } from "./clock.js";
 import { Diagnostician, type Diagnostics } from "./diagnostics.js";
 import { FrameError, type FrameErrorCode } from "./errors.js";
 import { Emitter } from "./events.js";
@@ -91,7 +91,7 @@ export interface CallEvents {
   stage: Stage;
   /** The own key or its validity has changed, so it must be exported again. Adding a listener emits it too. */
   senderKey: undefined;
-  /** The keys of this sender must be exported again: one has arrived, its pin or `maySend` has changed, or the call is closed. */
+  /** The keys of this sender must be exported again: one has arrived, its pin or `maySend` has changed, the clock has jumped, or the call is closed. */
   receiverKey: MembershipId;
 }
 
@@ -121,12 +121,15 @@ export class Call {
   readonly #sendingListeners = new Set<(isAllowed: boolean) => void>();
   /** What `#sendingListeners` were last told. */
   #wasSendingAllowed = false;
+  /** The clock's suspended time at the last `#handleSuspend`. */
+  #suspendedTime: number;
 
   /** @internal */
   constructor(device: Device, roomId: string, options: RejoinOptions, lobby: Lobby | undefined) {
     bindMethods(this, Call.prototype);
     this.#device = device;
     this.#roomId = roomId;
+    this.#suspendedTime = device.clock.getTime() - device.clock.getActiveTime();
     const entry = { isSender: false, applicationData: new Uint8Array(), ...copyEntryFields(options) };
     const listener: SessionListener = {
       handleChange: () => this.#publishChanges(),
@@ -362,7 +365,10 @@ export class Call {
    */
   async encrypt(plaintext: Bytes, track = 0): Promise<Frame> {
     const membership = this.#getSendingMembership();
-    const data = await membership.ring.encrypt(copyBytes(plaintext), track);
+    const data = await membership.ring.encrypt(copyBytes(plaintext), track).catch((error: unknown) => {
+      this.#handleSuspend();
+      throw error;
+    });
     if (membership !== this.#getSendingMembership()) throw new FrameError("muted");
     return { sender: membership.id, data };
   }
@@ -436,11 +442,11 @@ export class Call {
     );
     const derived = await Promise.all(held.map(async (entry) => ({ ...entry, secret: await entry.key.secret })));
     // A later export, which may have no key to wait for, must not be followed by a right that has ended meanwhile.
-    const now = this.#device.clock.getTime();
+    const [now, activeNow] = [this.#device.clock.getTime(), this.#device.clock.getActiveTime()];
     return derived.flatMap(({ peer, generation, key, secret }) => {
       const until = peer.checkDecryption(now);
       if (typeof until !== "number" || membership !== this.#session.membership) return [];
-      return exportKey(peer.id, key.index, secret, Math.min(generation.expiresAt, until) - now);
+      return exportKey(peer.id, key.index, secret, Math.min(generation.expiresAt - activeNow, until - now));
     });
   }
 
@@ -541,6 +547,20 @@ export class Call {
     return membership.canSend ? undefined : "not-sender";
   }
 
+  /**
+   * Follows a suspend or a forward step of the wall clock, if there was one. Both expire the own key, which a keep-alive's
+   * answer renews, and the exports of superseded keys.
+   */
+  #handleSuspend(): void {
+    const { clock } = this.#device;
+    const suspendedTime = clock.getTime() - clock.getActiveTime();
+    if (suspendedTime < this.#suspendedTime + second) return;
+    this.#suspendedTime = suspendedTime;
+    const ring = this.#getActiveMembership()?.ring;
+    if (ring?.isSender) this.#session.transport.requestKeepAlive();
+    for (const { id } of ring?.receiver.listSenders() ?? []) this.#events.emit("receiverKey", id);
+  }
+
   #publishSending(): void {
     const { stage, willBeSender } = this.#session;
     const isAllowed = stage === "active" && willBeSender && !this.#speaker.isMuted && this.getStage().maySend;
@@ -559,6 +579,7 @@ export class Call {
     if (this.#session.stage === "ended") this.#heldFrames.close();
     this.#speaker.handleChange();
     this.#publishSending();
+    this.#handleSuspend();
 
     const size = this.getRosterSize();
     if (size !== this.#publishedSize) this.#events.emit("rosterSize", size);

@@ -23,7 +23,7 @@ const maxRoundingSwingMs = 250;
  *
  * On most systems `performance.now()` stops during a suspend, and `Date.now()` can be set. So every
  * forward step of the wall clock counts as a suspend, and backward steps are ignored. A false suspend
- * makes keys expire early, which is the safe direction. Steps are measured from the greatest
+ * mutes a sender for a round trip; see docs/known-issues.md. Steps are measured from the greatest
  * difference between the clocks so far, so that a swing from rounding counts once and not each time.
  */
 export class SystemClock implements Clock {

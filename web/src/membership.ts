@@ -125,6 +125,7 @@ export class Membership {
       id,
       privateKey,
       getTime: () => clock.getTime(),
+      getActiveTime: () => clock.getActiveTime(),
       drawRandomBytes,
       queue: options.lobby?.key?.queue,
       findChannel: (peerId, publicKey) => options.lobby?.findChannel(peerId, publicKey),

@@ -25,3 +25,5 @@
 - [A page that waited for a closed call never joined](waiting-page-never-joins.md)
 - [The microphone failed after the loss of a node, and outlasted Hang up](microphone-after-a-lost-node.md)
 - [A withdrawn invitation left its user a moderator](withdrawn-invitee-stays-a-moderator.md)
+- [After an upgrade, a page that was already open had no sound or video with LiveKit](upgrade-breaks-page-media.md)
+- [On a device whose clock was a day fast, a reload lost the guest](wrong-clock-loses-a-guest.md)

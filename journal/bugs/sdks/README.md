@@ -72,3 +72,4 @@
 - [With LiveKit, a new floor or a reconnection published the hardware that the application had withheld](livekit-reconnection-publishes-the-hardware.md)
 - [After `stopSpeaking`, a speaker was heard until the page's task ended](mute-waits-for-the-page-thread.md)
 - [An unmute sent up to 500 ms of sound from before it](unmute-sends-earlier-frames.md)
+- [A forward step of the wall clock lost frames in the TypeScript SDK](clock-step-loses-frames.md)

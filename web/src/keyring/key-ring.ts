@@ -29,6 +29,8 @@ export interface KeyRingOptions {
   /** The membership's X25519 key. */
   readonly privateKey: CryptoKey;
   readonly getTime: () => number;
+  /** See `Clock.getActiveTime`. The default is `getTime`. */
+  readonly getActiveTime?: () => number;
   readonly drawRandomBytes: (size: number) => Bytes;
   /** The work that a lobby has started with `privateKey`. */
   readonly queue?: PairwiseQueue | undefined;
@@ -88,7 +90,12 @@ export class KeyRing {
     this.#pairwiseQueue =
       options.queue ?? new PairwiseQueue({ roomId: options.roomId, id: options.id, privateKey: options.privateKey });
     this.sender = new Sender(this.#table, options.drawRandomBytes);
-    this.receiver = new Receiver(this.#table, this.requester, options.getTime);
+    this.receiver = new Receiver(
+      this.#table,
+      this.requester,
+      options.getTime,
+      options.getActiveTime ?? options.getTime,
+    );
   }
 
   get memberCount(): number {

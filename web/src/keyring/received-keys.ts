@@ -1,3 +1,6 @@
+// Each time in this module is an active time. A step of the wall clock would otherwise drop a generation that its sender
+// still uses, and for good (P5).
+
 import type { Bytes } from "../bytes.js";
 import { second } from "../clock.js";
 import { FrameError } from "../errors.js";

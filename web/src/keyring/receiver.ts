@@ -40,6 +40,7 @@ export class Receiver {
     private readonly table: PeerTable,
     private readonly requester: Requester,
     private readonly getTime: () => number,
+    private readonly getActiveTime: () => number,
   ) {}
 
   /** Returns the members whose frames are accepted, departed ones included: all of them, or the one with `id`. */
@@ -133,7 +134,7 @@ export class Receiver {
       peer = this.#getSender(now, sender);
     }
     const generation = peer.keys.findGeneration(number);
-    if (generation) return generation.decrypt(now, header, peer.idBytes, frame);
+    if (generation) return generation.decrypt(this.getActiveTime(), header, peer.idBytes, frame);
     if (peer.keptUntil === Infinity && number > peer.keys.replayState.droppedGeneration)
       this.requester.handleMissingKey(now, peer);
     throw new FrameError("missing-key");
@@ -141,7 +142,7 @@ export class Receiver {
 
   #installKey(peer: Peer, key: MediaKey): void {
     const now = this.getTime();
-    const isNew = peer.keys.install(now, key);
+    const isNew = peer.keys.install(this.getActiveTime(), key);
     if (isNew) this.requester.observeNewKey(now, peer);
   }
 
@@ -150,7 +151,7 @@ export class Receiver {
     if (!peer) throw new FrameError("unknown-sender");
     const verdict = peer.checkDecryption(now);
     if (typeof verdict !== "number") throw new FrameError(verdict);
-    peer.keys.prune(now);
+    peer.keys.prune(this.getActiveTime());
     return peer;
   }
 }

@@ -17,7 +17,9 @@ async function waitUntilSeen(viewer: Page, name: string): Promise<void> {
 }
 
 function hasLoadedLiveKit(page: Page): Promise<boolean> {
-  return page.evaluate(() => performance.getEntriesByType("resource").some(({ name }) => name.endsWith("call-sfu.js")));
+  return page.evaluate(() =>
+    performance.getEntriesByType("resource").some(({ name }) => name.includes("/livekit-client-")),
+  );
 }
 
 test("a guest with the floor is heard and seen through LiveKit, which the page loads on demand", async (context) => {
@@ -50,6 +52,33 @@ test("a guest with the floor is heard and seen through LiveKit, which the page l
     pageProblems.filter((problem) => !problem.startsWith(`request to ${sfu.url}/`)),
     [],
   );
+});
+
+test("a page that outlives its server's release reloads for LiveKit, and returns to its call", async (context) => {
+  const cluster = await Cluster.start({ serverCount: 1 });
+  context.after(() => cluster.stop());
+  const browser = await launchBrowser([...loopbackMediaArguments, ...fakeDeviceArguments]);
+  context.after(() => browser.close());
+  const sfu = await LiveKitSfu.start(cluster);
+  context.after(() => sfu.stop());
+  const visitors = new Visitors(cluster, browser);
+  const chair = await visitors.createHall("Budget hearing", sfu.url);
+  await pressVisible(chair, "Open the call");
+  const guest = await visitors.enterAsGuest(await shareGuestLink(chair), "Ana");
+  await waitForStatus(guest, "Waiting", timeoutMs);
+  let reloadCount = 0;
+  guest.on("request", (request) => (reloadCount += Number(request.isNavigationRequest())));
+  await guest.route("**/livekit-client-*", (route) =>
+    reloadCount > 0 ? route.continue() : route.fulfill({ status: 404 }),
+  );
+  await pressVisible(chair, "Admit");
+  await pressVisible(chair, "Camera");
+  await waitUntilSeen(guest, "Alice Moreau");
+  assert.equal(reloadCount, 1);
+
+  // This is how a page of release 0.4 asks for LiveKit.
+  await Promise.all([guest.waitForEvent("load"), guest.evaluate(`void import("./call-sfu.js")`)]);
+  await waitUntilSeen(guest, "Alice Moreau");
 });
 
 test("a guest whose node is lost in the waiting room sees the chair through LiveKit", async (context) => {

@@ -38,6 +38,20 @@ test("a guest who reloads in the waiting room still joins when admitted", async 
   await waitForStatus(ana, "Listening", timeoutMs);
 });
 
+test("a guest whose clock is a day fast is the same guest after a reload", async (context) => {
+  const visitors = createVisitors(context);
+  const chair = await visitors.createHall("Clocks");
+  await pressVisible(chair, "Open the call");
+  const ana = await visitors.openLink(await shareGuestLink(chair));
+  await ana.clock.setSystemTime(Date.now() + 25 * 3_600_000);
+  await ana.getByLabel("Your name").fill("Ana");
+  await pressVisible(ana, "Join");
+  await pressVisible(findRow(chair, "Waiting room", "Ana"), "Admit");
+  await waitForStatus(ana, "Listening", timeoutMs);
+  await ana.reload();
+  await waitForStatus(ana, "Listening", timeoutMs);
+});
+
 test("a guest who waits for the opening knocks again after a rehearsal has ended its admission", async (context) => {
   const visitors = createVisitors(context);
   const chair = await visitors.createHall("Harbour");

@@ -3,10 +3,11 @@ import { test } from "node:test";
 import fc from "fast-check";
 import { second } from "../../src/clock.js";
 import { FrameError } from "../../src/errors.js";
+import { FrameEncryptor } from "../../src/exported-key.js";
 import { exportPublicKey } from "../../src/identity.js";
 import { encryptBundle } from "../../src/keyring/bundle.js";
 import { KeyRing, type MemberEntry } from "../../src/keyring/key-ring.js";
-import { getGeneration, getStep } from "../../src/keyring/media-key.js";
+import { createKeyIndex, getGeneration, getStep, MediaKey } from "../../src/keyring/media-key.js";
 import { decodeHeader } from "../../src/sframe.js";
 
 const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveBits"])) as CryptoKeyPair;
@@ -23,11 +24,14 @@ function createEntry(handle: number): MemberEntry {
 /** A sender's ring, and the inputs that a server would give it. */
 class Fixture {
   now = 3_600 * second;
+  /** The part of `now` that is a suspend, or a step of the wall clock. */
+  suspendedTime = 0;
   readonly ring = new KeyRing({
     roomId: "!room:a",
     id: createEntry(1).id,
     privateKey: keyPair.privateKey,
     getTime: () => this.now,
+    getActiveTime: () => this.now - this.suspendedTime,
     drawRandomBytes: (size) => new Uint8Array(size).fill(this.now % 251),
   });
 
@@ -58,6 +62,22 @@ test("a leaver is decrypted for the 5 s of its frames, and not for the 10 s of a
     fixture.now += expectedCount ? 5 * second : second;
     assert.equal(fixture.ring.receiver.listSenders(createEntry(2).id).length, expectedCount);
   }
+});
+
+test("a step of the wall clock drops no superseded generation, and 20 s of running time do", async () => {
+  const fixture = new Fixture([createEntry(1), createEntry(2)]);
+  const { id } = createEntry(2);
+  const [peer] = fixture.ring.receiver.listSenders(id);
+  const secret = new Uint8Array(32);
+  for (const generation of [1, 2]) {
+    peer?.keys.install(fixture.now, new MediaKey(createKeyIndex(generation), Promise.resolve(secret)));
+  }
+  const validity = { validUntilMs: Infinity, validForMs: Infinity };
+  const encryptor = new FrameEncryptor({ ...validity, sender: id, index: createKeyIndex(1), secret, firstCounter: 0n });
+  fixture.now += fixture.suspendedTime = 60 * second;
+  assert.deepEqual(await fixture.ring.receiver.decrypt(id, await encryptor.encrypt(plaintext)), plaintext);
+  fixture.now += 20 * second;
+  await assert.rejects(fixture.ring.receiver.decrypt(id, await encryptor.encrypt(plaintext)), { code: "missing-key" });
 });
 
 test("concurrent encryptions use distinct counters", async () => {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import fc from "fast-check";
+import { second } from "../../src/clock.js";
 import { StageRole } from "../../src/generated/rollcall/v1/event_pb.js";
 import { type Call, LeaveReason } from "../../src/index.js";
 import { joinListener } from "../support/scripted-listener.js";
@@ -168,6 +169,17 @@ test("the guide's stage example unmutes at the floor, and not when the queue cha
   await waitUntil("the hand", 5_000, () => call.getStage().handCount === 1);
   await clock.advance(0);
   assert.equal(await canEncrypt(call), false);
+  call.close();
+});
+
+test("a sender whose key a step of the wall clock has expired asks for a confirmation at once", async () => {
+  const { call, clock, socket, answerUntilSending } = await joinStage();
+  await Promise.all([call.startSpeaking(), answerUntilSending()]);
+  await clock.advance(0);
+  const keepAliveCount = socket.listMessages("keepAlive").length;
+  clock.getTime = () => clock.now + 60 * second;
+  assert.equal(await canEncrypt(call), false);
+  assert.equal(socket.listMessages("keepAlive").length, keepAliveCount + 1);
   call.close();
 });
 

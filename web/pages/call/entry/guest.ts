@@ -5,6 +5,7 @@ import { getElement, setText, setVisible } from "../../dom.js";
 import { getServerUrl } from "../../link.js";
 import { describeDenial, describeLinkFailure, describeRedemptionFailure } from "../failures.js";
 import { callOptions, showRoomName } from "../room.js";
+import { measureServerClockOffset } from "../server-clock.js";
 import { NoticeError, showNotice } from "../ui/notice.js";
 import type { CallLink } from "./call-link.js";
 import { nameInput, setName } from "./name-input.js";
@@ -13,6 +14,7 @@ export interface Guest {
   readonly token: string;
   readonly name: string;
   readonly roomName: string;
+  /** On the device's clock, like `joinedAtMs`. */
   readonly expiresAtMs: number;
   readonly joinedAtMs?: number;
 }
@@ -62,12 +64,13 @@ export async function registerGuest({ roomId, guestSecret }: CallLink): Promise<
     const [name, signal] = [nameInput.value.trim(), AbortSignal.timeout(callOptions.timeoutMs)];
     showNotice("neutral", { text: "Checking your link…" });
     try {
+      const serverClockOffsetMs = measureServerClockOffset();
       const redeemed = await redeemGuestLink({ serverUrl: getServerUrl(), roomId, secret: guestSecret, name, signal });
       const guest = {
         token: redeemed.token,
         name,
         roomName: redeemed.roomName,
-        expiresAtMs: redeemed.expiresAt.getTime(),
+        expiresAtMs: redeemed.expiresAt.getTime() - (await serverClockOffsetMs),
       };
       localStorage.setItem(keyPrefix + guestSecret, JSON.stringify(guest));
       showRoomName(guest.roomName);

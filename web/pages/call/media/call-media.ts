@@ -5,8 +5,14 @@ import { showActionFailure } from "../ui/actions.js";
 import type { AudioVideo } from "./audio-video.js";
 import { ForwarderVoice } from "./forwarder-voice.js";
 import { type MediaConnection, parseMediaUrl } from "./forwarder.js";
+import { loadLiveKit, reloadIfOutdated } from "./livekit-library.js";
 
 let sfuPreload: Promise<void> | undefined;
+
+async function loadSfu() {
+  await loadLiveKit();
+  return import("./sfu.js");
+}
 
 /**
  * The call outlives the node that has served the page, but the page's code has no other source. So on a server of several
@@ -15,7 +21,9 @@ let sfuPreload: Promise<void> | undefined;
 export function preloadSfu(client: Client, { state }: Room, isWaiting: boolean): void {
   const mayHaveGateway = state ? state.settings.sfu_url?.startsWith("http") : isWaiting;
   if (sfuPreload || !mayHaveGateway || client.getServerUrls().fallbackUrls.length === 0) return;
-  sfuPreload = import("./sfu.js").then((sfu) => sfu.startWorker()).catch(console.warn);
+  sfuPreload = loadSfu()
+    .then((sfu) => sfu.startWorker())
+    .catch(console.warn);
 }
 
 /** Selects the path of one call's sound and pictures by the room's sfu_url, and follows its changes. */
@@ -36,9 +44,10 @@ export class CallMedia {
       connection.setUrl(parseMediaUrl(sfuUrl) ?? linkUrl);
       if (sfuUrl.startsWith("http") === this.hasGateway) return;
       this.hasGateway = !this.hasGateway;
-      this.#replacePath().catch((error: unknown) =>
-        showActionFailure(`Sound and video could not start: ${formatError(error)}. Reload the page.`),
-      );
+      this.#replacePath().catch((error: unknown) => {
+        showActionFailure(`Sound and video could not start: ${formatError(error)}. Reload the page.`);
+        void reloadIfOutdated();
+      });
     });
   }
 
@@ -52,7 +61,7 @@ export class CallMedia {
   }
 
   async #replacePath(): Promise<void> {
-    const sfu = this.hasGateway ? await import("./sfu.js") : undefined;
+    const sfu = this.hasGateway ? await loadSfu() : undefined;
     if (this.#isClosed || this.hasGateway !== (sfu !== undefined)) return;
     this.audioVideo.close();
     this.audioVideo = sfu ? new sfu.SfuMedia(this.call) : new ForwarderVoice(this.call, this.connection);

@@ -1,4 +1,4 @@
-// Sound and pictures through LiveKit. The page loads this module only in a room whose sfu_url names a gateway.
+// Sound and pictures through LiveKit. The page evaluates this module only in a room whose sfu_url names a gateway.
 
 import type { Call, MembershipId } from "@rollcall/client";
 import { ConnectionState, type Participant, ParticipantEvent, RoomEvent, Track } from "livekit-client";

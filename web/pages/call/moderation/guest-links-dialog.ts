@@ -16,6 +16,7 @@ import { getServerUrl } from "../../link.js";
 import { describeRequestFailure } from "../failures.js";
 import { parseMediaUrl } from "../media/forwarder.js";
 import { callOptions, type Room } from "../room.js";
+import { measureServerClockOffset } from "../server-clock.js";
 import { Dialog } from "../ui/dialog.js";
 import { PagedList, type Row } from "../ui/paged-list.js";
 
@@ -33,6 +34,7 @@ export class GuestLinksDialog {
     getKey: ({ linkId, useCount }) => `${linkId} ${useCount}`,
     createRow: (link) => this.#createRow(link),
   });
+  #serverClockOffsetMs = 0;
 
   /** `mediaUrl` is the forwarder in this page's link, which the guests need too. */
   constructor(
@@ -58,7 +60,9 @@ export class GuestLinksDialog {
   /** Does not reject, so a failed read is never taken for the failure of the change before it. */
   async #refreshList(): Promise<void> {
     try {
+      const serverClockOffsetMs = measureServerClockOffset();
       const { links } = await this.room.services.guests.listGuestLinks({ roomId: this.room.roomId }, callOptions);
+      this.#serverClockOffsetMs = await serverClockOffsetMs;
       const unrevoked = links.filter((link) => !link.isRevoked);
       this.#list.render(unrevoked.reverse(), "This server has no link for this room.");
     } catch (error) {
@@ -113,7 +117,7 @@ export class GuestLinksDialog {
     const { useCount, maxUses, expiresAt, creatorId } = link;
     const uses = `Used ${useCount.toLocaleString("en")}${maxUses ? ` of ${maxUses.toLocaleString("en")}` : ""} times`;
     const expiryMs = expiresAt ? timestampMs(expiresAt) : 0;
-    const expiry = `${expiryMs < Date.now() ? "Expired" : "Until"} ${timeFormat.format(expiryMs)} · ${creatorId}`;
+    const expiry = `${expiryMs < Date.now() + this.#serverClockOffsetMs ? "Expired" : "Until"} ${timeFormat.format(expiryMs)} · ${creatorId}`;
     const label = createElement("span", "", uses, createElement("bdi", "detail", expiry));
     const revoke = createButton("Revoke", (button) => this.#dialog.runRequest(() => this.#revokeLink(link), button));
     return {
