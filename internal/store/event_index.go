@@ -41,6 +41,11 @@ func (e *IndexEntry) SetCallEvent(room RoomHash, stored *event.Event) {
 	e.eventKey = encodeEventKey(room, stored)
 }
 
+// SetDeletedEvents makes the entry name a call event of room that no store has.
+func (e *IndexEntry) SetDeletedEvents(room RoomHash) {
+	e.eventKey = EventKey{}.encode(room)
+}
+
 // SetControlEvent makes the entry name a control event.
 func (e *IndexEntry) SetControlEvent(room RoomHash, id event.ID) {
 	e.eventKey = append(encodeRoomKey(prefixControl, room), id[:]...)

@@ -249,6 +249,38 @@ func TestCursorBeyondARestoreIsRefused(t *testing.T) {
 	})
 }
 
+// A12: the copy's index ends before the stay, and nobody can return that stay's events.
+func TestRestoreHidesNoErasedEventFromTheStream(t *testing.T) {
+	t.Parallel()
+	for name, home := range map[string]int{"own user": serverA, "remote user": serverB} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				f.join(serverB, "b")
+				time.Sleep(time.Second)
+				backend := f.newEventBackend(serverA)
+				f.restartServer(serverA, func(s *Server) error { return s.CopyData(0) })
+				f.join(home, "erased").hangUp()
+				f.join(serverA, "kept").hangUp()
+				_, err := f.newOperatorClient(home).EraseUser(f.Context(), &pb.EraseUserRequest{UserId: f.formatUserID(home, "erased")})
+				f.requireNoError(err)
+				time.Sleep(time.Minute)
+				f.restartServer(serverA, restoreFirstCopy)
+				time.Sleep(limits.ConvergenceTimeout)
+				f.expectNamedRefusal(backend.readFor(time.Second), pb.ErrorCode_ERROR_CODE_NOT_FOUND, "an erasure has deleted")
+				backend.request.AcceptsDeletions = true
+				f.requireNoError(backend.readFor(time.Second))
+				isKept := func(watched *pb.WatchedEvent) bool { return watched.Event.Sender == f.formatUserID(serverA, "kept") }
+				if !backend.hasDeletedEvents || !slices.ContainsFunc(backend.events, isKept) {
+					f.Errorf("the backend has %v, and has_deleted_events is %t", backend.events, backend.hasDeletedEvents)
+				}
+				backend.request.AcceptsDeletions = false
+				f.restartServer(serverA, nil)
+				f.requireNoError(backend.readFor(limits.ConvergenceTimeout))
+			})
+		})
+	}
+}
+
 func TestEventsTokenOpensOnlyWatchEvents(t *testing.T) {
 	simulateRoom(t, 1, func(f *fixture) {
 		backend := f.newEventBackend(serverA)

@@ -57,6 +57,15 @@ func (x *Index) AddCallEvent(hash store.RoomHash, stored *event.Event) {
 	}
 }
 
+// AddGap stands for the entries that a restored store has lost, and cannot write again because their events are deleted.
+func (x *Index) AddGap(hash store.RoomHash) {
+	if x.lastNumber != 0 {
+		var entry store.IndexEntry
+		entry.SetDeletedEvents(hash)
+		x.addEntry(entry)
+	}
+}
+
 // AddControlEvent follows the attachment of a control event to state.
 func (x *Index) AddControlEvent(hash store.RoomHash, state *room.Graph, id event.ID) {
 	if x.lastNumber != 0 && room.IsAccepted(state, id) {

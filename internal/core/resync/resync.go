@@ -163,6 +163,9 @@ type Progress struct {
 	IsRunning bool
 	// LinkedPeers and UnlinkedPeers are the servers for which MayHaveLostEvents holds, sorted.
 	LinkedPeers, UnlinkedPeers []string
+	// DifferingPeers have listed a room that is not compared yet, and UnlistedPeers are linked and have yet to list all rooms.
+	// Both are sorted, and need no evidence of a loss.
+	DifferingPeers, UnlistedPeers []string
 	// WithheldRoomID is one result of ListWithheldRooms, for WithholdingPeer, or empty.
 	WithholdingPeer, WithheldRoomID string
 }
@@ -177,6 +180,10 @@ func (t *Table) GetProgress() (progress Progress) {
 		}
 		progress.IsRunning = progress.IsRunning || j.peer.IsLinked() || j.isRetained || j.dialledAt == 0
 		switch {
+		case !j.isAfterLoss && len(j.queue)+len(j.running) > 0:
+			progress.DifferingPeers = append(progress.DifferingPeers, name)
+		case !j.isAfterLoss && !j.hasListEnded && j.peer.IsLinked():
+			progress.UnlistedPeers = append(progress.UnlistedPeers, name)
 		case !j.isAfterLoss:
 		case j.peer.IsLinked():
 			progress.LinkedPeers = append(progress.LinkedPeers, name)
@@ -311,9 +318,18 @@ func (t *Table) CheckRoom(r *replication.Room) error {
 
 // NewIncompleteError says that the comparisons with peerNames are not finished.
 func (t *Table) NewIncompleteError(peerNames ...string) error {
+	return t.newComparisonError("has lost data", peerNames)
+}
+
+// NewCatchUpError is NewIncompleteError without evidence of a loss.
+func (t *Table) NewCatchUpError(peerNames ...string) error {
+	return t.newComparisonError("has restarted", peerNames)
+}
+
+func (t *Table) newComparisonError(cause string, peerNames []string) error {
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
-		"the history is incomplete: server %s has lost data, and has yet to compare its rooms with %s; revoke a server that is gone for good",
-		t.options.ServerName, strings.Join(peerNames, ", "))
+		"the history is incomplete: server %s %s, and has yet to compare its rooms with %s; revoke a server that is gone for good",
+		t.options.ServerName, cause, strings.Join(peerNames, ", "))
 }
 
 // NewWithheldError is for a result of ListWithheldRooms.

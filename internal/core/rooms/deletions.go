@@ -162,9 +162,21 @@ func (t *Table) replayDeletion(encoded *pb.StreamDeletion) error {
 			return err
 		}
 	}
+	if lacksDeletedEvents(r, deletion) {
+		t.EventIndex.AddGap(r.Hash)
+	}
 	t.Replication.AddDeletion(r.Own, position, deletion.Ranges, deletion.Anchor)
 	t.GetWrites().PutDeletion(r.ID, position)
 	return nil
+}
+
+// lacksDeletedEvents reports whether deletion skips a sequence number that the room has not reached, nor knows to be deleted.
+func lacksDeletedEvents(r *Room, deletion *stream.Deletion) bool {
+	var known *stream.Deletion
+	if writer := r.FindOrigin(deletion.Stream.Origin); writer != nil {
+		known = writer.Streams.FindDeletion(deletion.Stream)
+	}
+	return len(known.ListNewRanges(deletion, r.GetWatermark(deletion.Stream).Complete, true)) > 0
 }
 
 // ignoreDeletedEvent handles an event that arrives in a deleted range.
@@ -192,7 +204,15 @@ func (r *Room) DropProvisionalRanges(o *replication.Origin, marks []stream.Water
 
 // HandleDeletions stores the deletions of o that replication adopts.
 func (r *Room) HandleDeletions(o *replication.Origin, deletions []*stream.Deletion) {
+	lacksEvents := slices.ContainsFunc(deletions, func(deletion *stream.Deletion) bool { return lacksDeletedEvents(r, deletion) })
 	adopted, ended := r.table.Replication.HandleDeletions(o, deletions)
+	if lacksEvents && len(adopted) > 0 {
+		// Without a loss this server has never had those events, so its event stream has no gap.
+		names, err := r.table.GetStore().ListResyncPeers()
+		if r.table.CheckStore(err); slices.Contains(names, o.Peer.Name) {
+			r.table.EventIndex.AddGap(r.Hash)
+		}
+	}
 	for _, change := range adopted {
 		r.table.storeDeletion(r.ID, change.Position, change.Added)
 	}

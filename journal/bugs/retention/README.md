@@ -1,5 +1,7 @@
 # Bugs: attendance, expiry and erasure
 
+- [After a restore, `WatchEvents` skipped erased events silently](restore-hides-a-gap-in-the-event-stream.md)
+- [An export answered with a part of a user's stays](export-answers-with-a-part.md)
 - [An erasure kept a knock's decision that a fast clock had dated](erasure-keeps-a-future-dated-knock.md)
 - [Refusals told any member who had attended](api-attendance-leak.md)
 - [A history just after an entry omitted stays](api-history-after-entry.md)
