@@ -14,6 +14,7 @@ func loadDerivedTables(e *Engine) error {
 	table, err := notices.New(notices.Options{
 		State: e.loop, ServerName: e.options.ServerName, Directory: e.options.Directory, Replication: e.replication,
 		IsInCall: e.rooms.Listings.IsInCall, NotifyUser: e.rooms.Listings.NotifyUser, FindErasure: e.erasures.FindByUser, RepeatErasure: e.erasures.RepeatByUser,
+		ConfirmErasures: e.erasures.ConfirmSettled,
 	})
 	if err != nil {
 		return fmt.Errorf("load invitations and rings: %w", err)
@@ -26,7 +27,7 @@ func loadDerivedTables(e *Engine) error {
 	if err != nil {
 		return fmt.Errorf("load the unattached events: %w", err)
 	}
-	e.erasures.EraseNotices = table.EraseUser
+	e.erasures.EraseNotices, e.erasures.HasUnsettledNotices = table.EraseUser, table.HasUnsettled
 	e.rooms.SetDerivedTables(table, index, markedRooms)
 	return nil
 }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -301,6 +303,44 @@ func TestErasureDeletesTheTimeOfTheLastJoin(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if stored := must(a.engine.options.Store.FindExpiry(key[:])); stored != nil {
 			t.Errorf("the store has %v after the erasure, expected no last join", stored)
+		}
+	})
+}
+
+// A server that has confirmed an erasure stores no invitation that the erasure covers.
+func TestAnnouncerConfirmsAnErasureAfterItHasDeletedTheInvitation(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		const userID = "@zoe:b"
+		f.setRetention(nil)
+		a, b := f.servers["a"], f.servers["b"]
+		countNotices := func() (count int) {
+			must(0, a.engine.update(func() error {
+				notices, err := store.ListUserNotices(a.engine.rooms.GetStore(), "b", store.HashUserID(userID))
+				count = len(notices)
+				return err
+			}))
+			return count
+		}
+		a.applyMemberAction("owner", a.createRoom(), userID, requests.ActionInvite)
+		time.Sleep(5 * time.Second)
+		if count := countNotices(); count != 1 {
+			f.t.Fatalf("server a has %d notices before the erasure, expected 1", count)
+		}
+		// It stands for an acknowledgement that takes longer than the purge.
+		f.dropSelected("b", "a", func(message *pb.ReplicationMessage) bool { return message.GetNotices() != nil })
+		b.eraseUser("zoe")
+		time.Sleep(10 * time.Second)
+		isConfirmed := func() bool {
+			return slices.Contains(must(b.engine.GetErasure(f.t.Context(), []string{userID})).ConfirmedServers, "a")
+		}
+		if isConfirmed() && countNotices() > 0 {
+			f.t.Error("server a has confirmed the erasure, and still stores the invitation")
+		}
+		f.dropSelected("b", "a", func(*pb.ReplicationMessage) bool { return false })
+		a.restart()
+		time.Sleep(time.Minute)
+		if !isConfirmed() || countNotices() > 0 {
+			f.t.Errorf("after a restart isConfirmed is %t with %d notices, expected true with none", isConfirmed(), countNotices())
 		}
 	})
 }

@@ -14,6 +14,22 @@ import (
 type Endings struct {
 	Graph     *Graph
 	ParentIDs [][]byte
+	// WasApplied is nil, or reports whether a revoked event has ended the right on this server before its revocation.
+	WasApplied func(event.ID) bool
+}
+
+// IsAppliedEnding reports whether the event id is in effect, and is of a kind that can end an admission.
+func IsAppliedEnding(g *Graph, id event.ID) bool {
+	index, isFound := g.findNode(id)
+	if !isFound {
+		return false
+	}
+	source := *g.nodes.At(index)
+	if source.kind == kindMember && (Endings{Graph: g}).isExit(index) {
+		userID := g.copyKeyName(source.key)
+		return (event.IsServerUserID(userID) || g.WasModerator(userID)) && g.hasTakenEffect(index)
+	}
+	return (source.kind == kindSetting || source.kind == kindPowerLevels) && g.hasTakenEffect(index)
 }
 
 // GetPowerEventCount returns the number of accepted events that can end a right or a membership. One that is revoked on arrival causes
@@ -36,9 +52,11 @@ func (e Endings) hasEvent(keyName string, isMatch func(nodeIndex) bool) bool {
 	return false
 }
 
-// hasKeptEvent omits the revoked events, so that a demoted moderator who is cut off ends no admission and no link.
+// hasKeptEvent omits the revoked events that were never applied, so that a demoted moderator who is cut off ends no admission and no link.
 func (e Endings) hasKeptEvent(keyName string, isMatch func(nodeIndex) bool) bool {
-	return e.hasEvent(keyName, func(index nodeIndex) bool { return isMatch(index) && !e.Graph.isDroppedAtHeads(index) })
+	return e.hasEvent(keyName, func(index nodeIndex) bool {
+		return isMatch(index) && (!e.Graph.isDroppedAtHeads(index) || e.WasApplied != nil && e.WasApplied(e.Graph.nodes.At(index).id))
+	})
 }
 
 // HasExit reports whether userID has left the room, or was kicked or banned.

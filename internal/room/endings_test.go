@@ -33,10 +33,10 @@ func TestBackdatedRemovalBindsOnlyEarlierJoins(t *testing.T) {
 	f.sendAt(removeDevices(accomplice, member, 2), f.sendAt(setIntent(backdatedPromotion, pb.Intent_INTENT_PROMOTE, accomplice), promotion))
 	for prefix := range uint64(2) {
 		id := newMembershipID(prefix + 1)
-		if found := (Endings{f.Graph, earlierParents}).FindBindingRemoval(member, id); found.Reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL || !found.IsRevoked() {
+		if found := (Endings{Graph: f.Graph, ParentIDs: earlierParents}).FindBindingRemoval(member, id); found.Reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL || !found.IsRevoked() {
 			t.Errorf("removal %d has the reason %v for the earlier join, expected a revoked REMOVED_FROM_CALL", prefix, found.Reason)
 		}
-		for name, found := range map[string]BindingRemoval{"the later join": (Endings{f.Graph, laterParents}).FindBindingRemoval(member, id), "another user": (Endings{f.Graph, earlierParents}).FindBindingRemoval(deputy, id)} {
+		for name, found := range map[string]BindingRemoval{"the later join": (Endings{Graph: f.Graph, ParentIDs: laterParents}).FindBindingRemoval(member, id), "another user": (Endings{Graph: f.Graph, ParentIDs: earlierParents}).FindBindingRemoval(deputy, id)} {
 			if found.Reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 				t.Errorf("removal %d has the reason %v for %s, expected none", prefix, found.Reason, name)
 			}
@@ -56,7 +56,7 @@ func BenchmarkFindBindingRemoval(b *testing.B) {
 	}
 	for b.Loop() {
 		for _, prefix := range prefixes {
-			if reason := (Endings{f.Graph, parentIDs}).FindBindingRemoval("@member:c", newMembershipID(prefix)).Reason; reason != pb.LeaveReason_LEAVE_REASON_CALL_ENDED {
+			if reason := (Endings{Graph: f.Graph, ParentIDs: parentIDs}).FindBindingRemoval("@member:c", newMembershipID(prefix)).Reason; reason != pb.LeaveReason_LEAVE_REASON_CALL_ENDED {
 				b.Fatalf("the reason is %v, expected CALL_ENDED", reason)
 			}
 		}

@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -104,4 +107,20 @@ func (g GuestRows) DeleteExpired(getBatch func() *Batch, cursor []byte, rowCount
 		getBatch().deleteRow(key)
 	}
 	return deleted, next, err
+}
+
+func encodeAppliedEndingKey(id event.ID) []byte { return append([]byte("v/applied-ending/"), id[:]...) }
+
+// PutAppliedEnding records when the control event id, which can end admissions, took effect on this server.
+func PutAppliedEnding(b *Batch, id event.ID, appliedAt elapsed.Time) {
+	b.putRow(encodeAppliedEndingKey(id), binary.BigEndian.AppendUint64(nil, uint64(appliedAt)))
+}
+
+// FindAppliedEnding returns the time of PutAppliedEnding, or zero.
+func FindAppliedEnding(s *Store, id event.ID) (elapsed.Time, error) {
+	value, err := s.getRow(encodeAppliedEndingKey(id))
+	if len(value) != 8 {
+		return 0, err
+	}
+	return elapsed.Time(binary.BigEndian.Uint64(value)), err
 }

@@ -256,3 +256,32 @@ func TestRevokedWithdrawalHidesNoInvitation(t *testing.T) {
 		f.ann.awaitList(invitation)
 	})
 }
+
+// The wall clocks would give the opposite order.
+func TestErasureCoversOnlyTheEarlierOfTwoUndeliveredInvitations(t *testing.T) {
+	simulateNotices(t, 0, func(f noticeFixture) {
+		laterRoomID := f.createPublicRoom()
+		f.cutServer(serverA)
+		f.requireNoError(f.Servers[serverA].SetClockOffset(time.Hour))
+		f.chair.inviteUser(f.roomID, "Budget", f.ann)
+		time.Sleep(time.Minute)
+		f.eraseUser(f.ann)
+		f.requireNoError(f.Servers[serverA].SetClockOffset(-time.Hour))
+		f.chair.inviteUser(laterRoomID, "Budget", f.ann)
+		time.Sleep(time.Minute)
+		f.healNetwork()
+		if listed, _ := f.ann.getList(); len(listed) != 1 {
+			f.Errorf("the list is %+v, expected only the later invitation", listed)
+		}
+		for _, server := range []int{serverA, serverC} {
+			exported, err := f.newOperatorClient(server).ListUserEvents(f.Context(), &pb.ListUserEventsRequest{UserId: f.ann.userID})
+			if f.requireNoError(err); len(exported.Notices) != 1 || exported.Notices[0].RoomId != laterRoomID {
+				f.Errorf("server %d stores %v, expected only the later invitation", server, exported.Notices)
+			}
+		}
+		status, err := f.newOperatorClient(serverC).GetErasure(f.Context(), &pb.GetErasureRequest{UserId: f.ann.userID})
+		if f.requireNoError(err); len(status.UnconfirmedServers) > 0 {
+			f.Errorf("the erasure has the status %v, expected every confirmation", status)
+		}
+	})
+}

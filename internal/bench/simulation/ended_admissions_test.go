@@ -73,3 +73,35 @@ func TestReversedExclusionReturnsNoOtherAdmittedUser(t *testing.T) {
 		}
 	}
 }
+
+// P9: the guest's server applies the ending before it learns of the demotion that revokes it.
+func TestRevokedEndingReturnsNoAdmission(t *testing.T) {
+	t.Parallel()
+	for setting, value := range map[string]string{"guest_rule": "refused", "join_call_level": "50"} {
+		for fault, changeDisk := range map[string]func(*Server) error{"restart": nil, "disk loss": (*Server).WipeData} {
+			t.Run(setting+"/"+fault, func(t *testing.T) {
+				simulateGuests(t, func(f guestFixture) {
+					deputy := f.addModerator(serverB, "deputy")
+					guest, _ := f.addGuest(f.createLink(serverC, f.addModerator(serverC, "host"), &pb.CreateGuestLinkRequest{}), "guest")
+					time.Sleep(limits.GracePeriod)
+					f.cutServer(serverA)
+					f.requireNoError(errors.Join(f.changeLevel(f.chair, f.formatUserID(serverB, "deputy"), 0), f.changeSettingAs(deputy, setting, value)))
+					time.Sleep(time.Second)
+					if setting == "guest_rule" {
+						guest.requireRefusedJoin(pb.DenialCause_DENIAL_CAUSE_GUESTS_REFUSED)
+					}
+					f.Network.HealAll()
+					time.Sleep(limits.ConvergenceTimeout)
+					guest.name = "second"
+					guest.requireRefusedJoin(denialMustKnock)
+					f.restartServer(serverC, changeDisk)
+					time.Sleep(2 * limits.ConvergenceTimeout)
+					guest.name = "third"
+					guest.requireRefusedJoin(denialMustKnock)
+					f.admit(f.chair, guest.knock())
+					guest.enter()
+				})
+			})
+		}
+	}
+}

@@ -65,6 +65,10 @@ type Erasures struct {
 	oldestArrivalMs *int64
 	// EraseNotices is nil, or deletes the invitations and rings of a new erasure.
 	EraseNotices func(*pb.Erasure)
+	// HasUnsettledNotices is nil, or reports whether the user's server has yet to say which of this server's invitations an erasure covers.
+	HasUnsettledNotices func(*pb.Erasure) bool
+	// unsettled has, by origin, the erasures whose confirmation waits for that. The origin repeats its requests after a restart.
+	unsettled map[string]map[erasureKey]struct{}
 	// Started is raised by each new erasure. Any goroutine may read it.
 	Started chan struct{}
 }
@@ -74,6 +78,7 @@ func NewErasures(options ErasureOptions, stored []*pb.Erasure) *Erasures {
 	t := &Erasures{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64)}
 	t.countsByOrigin, t.deferredCounts, t.refusedOrigins, t.deferred = make(map[string]int), make(map[string]int), make(map[string]bool), make(map[erasureKey]*pb.Erasure)
 	t.repeating, t.Started = make(map[erasureKey]struct{}), make(chan struct{}, 1)
+	t.unsettled = make(map[string]map[erasureKey]struct{})
 	for _, erasure := range stored {
 		t.addErasure(erasure)
 	}
@@ -101,10 +106,12 @@ func (t *Erasures) FindOwnByHash(user retention.UserHash) *pb.Erasure {
 	return t.byKey[erasureKey{t.options.ServerName, user}]
 }
 
-// EraseUser starts the erasure of the events of the local user userID up to untilMs.
-func (t *Erasures) EraseUser(userID string, untilMs int64) {
+// EraseUser starts the erasure of the events of the local user userID up to untilMs, and of its invitations up to now.
+func (t *Erasures) EraseUser(userID string, untilMs int64, now elapsed.Time) {
 	userHash := retention.HashUserID(userID)
-	t.commitErasure(&pb.Erasure{Origin: t.options.ServerName, UserHash: userHash[:], BeforeMs: max(untilMs, t.FindOwn(userID).GetBeforeMs()) + 1, HasClosedNotices: true})
+	t.commitErasure(&pb.Erasure{
+		Origin: t.options.ServerName, UserHash: userHash[:], BeforeMs: max(untilMs, t.FindOwn(userID).GetBeforeMs()) + 1, HasClosedNotices: true, RequestedElapsedUs: int64(now),
+	})
 }
 
 // ExemptEvent keeps an earlier erasure from covering body, a new event of a local user.
@@ -271,8 +278,24 @@ func (t *Erasures) RepeatRequests(p *replication.Peer) {
 	}
 }
 
+// ConfirmSettled follows the acknowledgement of all notices by origin.
+func (t *Erasures) ConfirmSettled(origin string) {
+	keys := t.unsettled[origin]
+	delete(t.unsettled, origin)
+	for key := range keys {
+		t.confirmErasure(t.byKey[key])
+	}
+}
+
 func (t *Erasures) confirmErasure(erasure *pb.Erasure) {
-	if erasure.IsDone {
+	switch {
+	case !erasure.IsDone:
+	case t.HasUnsettledNotices != nil && t.HasUnsettledNotices(erasure):
+		if t.unsettled[erasure.Origin] == nil {
+			t.unsettled[erasure.Origin] = make(map[erasureKey]struct{})
+		}
+		t.unsettled[erasure.Origin][getErasureKey(erasure)] = struct{}{}
+	default:
 		confirmation := &pb.Erasure{UserHash: erasure.UserHash, BeforeMs: erasure.BeforeMs}
 		t.options.Replication.SendToPeer(t.options.Replication.EnsurePeer(erasure.Origin), &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ErasureConfirmation{ErasureConfirmation: confirmation}})
 	}

@@ -6,12 +6,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // Invariant: once a server has closed the ID of an invitation or a ring, it never stores or lists that ID again, under any announcer.
 // Closing one ID hides no other. The tombstone is in the mirrored log. See journal/decisions/interfaces/closed-notices.md.
+
+// clockDriftDivisor allows for two clocks whose rates differ by 0.1%.
+const clockDriftDivisor = 1000
 
 func (t *Table) isClosed(notice *pb.Notice) bool {
 	isClosed, err := t.rows.IsClosed(store.NewClosedNotice(notice))
@@ -88,6 +92,20 @@ func (t *Table) EraseUser(erasure *pb.Erasure) {
 		})
 	}
 	t.rows.PurgeNotices() // It covers those that were deleted earlier.
+}
+
+// precedesErasure reports whether a received invitation is certainly older than its user's erasure. The transit and a downtime that the
+// announcer has not measured only make it look younger, and such a downtime of this server leaves the order unknown.
+func (t *Table) precedesErasure(notice *pb.Notice) bool {
+	erasedAt := elapsed.Time(t.options.FindErasure(notice.UserId).GetRequestedElapsedUs())
+	return notice.AgeMs > 0 && erasedAt != 0 && erasedAt >= t.options.ElapsedClock.GetGapEnd() &&
+		notice.AgeMs-notice.AgeMs/clockDriftDivisor > t.options.GetElapsedTime().Sub(erasedAt).Milliseconds()
+}
+
+// HasUnsettled reports whether this server stores an invitation for the user of erasure, whose server has yet to acknowledge a change.
+func (t *Table) HasUnsettled(erasure *pb.Erasure) bool {
+	p := t.peers[erasure.Origin]
+	return p != nil && p.isUnsent && len(t.listUserNotices(erasure.Origin, store.UserHash(erasure.UserHash))) > 0
 }
 
 // HasErasable reports whether EraseUser would close a notice for the local user userID, or a ring of that user.

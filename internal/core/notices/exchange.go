@@ -13,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -115,8 +116,9 @@ func (p *peer) advance() {
 	if p.isSubscriber && !p.isAwaitingAcknowledgement {
 		if p.isAwaitingAcknowledgement = len(p.changes) > 0 || p.sweepKey != nil; p.isAwaitingAcknowledgement {
 			p.send(&pb.NoticeMessage{Body: &pb.NoticeMessage_Page{Page: p.buildPage()}})
-		} else {
+		} else if p.isUnsent {
 			p.setUnsent(false)
+			p.table.options.ConfirmErasures(p.Name)
 		}
 	}
 	needsLink := p.isUnsent && isReachable
@@ -145,6 +147,8 @@ func (p *peer) buildPage() *pb.NoticePage {
 		for _, notice := range stored {
 			if notice.IsRing {
 				notice.RemainingMs, notice.EndElapsedUs = GetRemainingMs(notice.Notice, options.GetElapsedTime()), 0
+			} else if notice.CreatedElapsedUs != 0 {
+				notice.AgeMs, notice.CreatedElapsedUs = max(options.GetElapsedTime().Sub(elapsed.Time(notice.CreatedElapsedUs)).Milliseconds(), 0), 0
 			}
 			page.Notices, p.sentNotices[string(notice.Id)] = append(page.Notices, notice.Notice), notice.Notice
 		}
@@ -210,6 +214,9 @@ func (t *Table) applyPage(announcer string, page *pb.NoticePage, age time.Durati
 
 func (t *Table) applyNotice(key store.NoticeKey, notice *pb.Notice, age time.Duration) {
 	next := t.findNotice(key)
+	if !bytes.Equal(next.GetId(), notice.Id) && t.precedesErasure(notice) {
+		t.closeNotice(key, notice)
+	}
 	if !bytes.Equal(next.GetId(), notice.Id) || notice.IsWithdrawal {
 		next = &pb.Notice{
 			UserId: notice.UserId, RoomId: notice.RoomId, RoomName: notice.RoomName, SenderId: notice.SenderId, Id: notice.Id, IsRing: notice.IsRing,

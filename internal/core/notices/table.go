@@ -10,6 +10,8 @@
 package notices
 
 import (
+	"bytes"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/core/loopstate"
@@ -42,6 +44,8 @@ type Options struct {
 	// FindErasure returns the erasure of a user, or nil. RepeatErasure purges that user's deleted rows again.
 	FindErasure   func(userID string) *pb.Erasure
 	RepeatErasure func(userID string)
+	// ConfirmErasures follows the acknowledgement of every change by a server.
+	ConfirmErasures func(serverName string)
 }
 
 // Table has this server's notices, and its copies of other servers' notices.
@@ -86,6 +90,13 @@ func (t *Table) setNotice(key store.NoticeKey, next *pb.Notice) {
 		next = nil
 	}
 	previous := t.findNotice(key)
+	if next != nil && key.UserServer != t.options.ServerName && !next.IsRing && !next.IsWithdrawal {
+		if bytes.Equal(previous.GetId(), next.Id) {
+			next.CreatedElapsedUs = previous.CreatedElapsedUs
+		} else if t.isServing {
+			next.CreatedElapsedUs = int64(t.options.GetElapsedTime())
+		}
+	}
 	if proto.Equal(previous, next) {
 		return
 	}

@@ -26,7 +26,7 @@ func (s *Service) EraseUser(ctx context.Context, userIDs []string, newestEventMs
 			}
 		}
 		for _, userID := range userIDs {
-			s.rooms.Erasures.EraseUser(userID, max(s.rooms.Clock.WallTime().UnixMilli(), newestEventMs, s.rooms.GuestRecords.GetNewestDecisionMs(userID)))
+			s.rooms.Erasures.EraseUser(userID, max(s.rooms.Clock.WallTime().UnixMilli(), newestEventMs, s.rooms.GuestRecords.GetNewestDecisionMs(userID)), s.rooms.GetElapsedTime())
 			s.rooms.GuestRecords.EraseDecisions(s.rooms.Erasures.FindOwn(userID))
 		}
 		return nil, nil

@@ -8,8 +8,10 @@ import (
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -150,9 +152,13 @@ func (a *Admissions) findUsable(userID string) *pb.Admission {
 	return selected
 }
 
-// hasEnded reports whether a setting, an exit or a demotion has excluded userID since its admission, even if that was reversed.
+// hasEnded reports whether a setting, an exit or a demotion has excluded userID since its admission, even if that was reversed or revoked.
 func (a *Admissions) hasEnded(userID string, decision *pb.DecisionRecord) bool {
-	endings := roomgraph.Endings{Graph: a.room.GetState(), ParentIDs: decision.ControlParents}
+	endings := roomgraph.Endings{Graph: a.room.GetState(), ParentIDs: decision.ControlParents, WasApplied: func(id event.ID) bool {
+		appliedAt, err := store.FindAppliedEnding(a.room.table.GetStore(), id)
+		a.room.table.CheckStore(err)
+		return appliedAt != 0 && appliedAt >= elapsed.Time(decision.DecidedElapsedUs)
+	}}
 	return a.IsGuest(userID) && endings.HasGuestRefusal() || endings.HasClosing(userID) || endings.HasExit(roomgraph.GetServerUserID(userID)) ||
 		decision.Admission.LockId != nil && endings.HasLostAuthorityBehindLock(decision.Admission.ModeratorId)
 }

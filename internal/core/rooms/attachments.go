@@ -39,6 +39,9 @@ func (l *attachmentLog) observeAttached(r *Room, ids []event.ID) {
 			store.SetUnattached(l.table.GetWrites(), r.Hash, id, false)
 		}
 		l.table.EventIndex.AddControlEvent(r.Hash, r.GetState(), id)
+		if r.GetState().GetVersion() >= event.RoomVersion4 && roomgraph.IsAppliedEnding(r.GetState(), id) {
+			store.PutAppliedEnding(l.table.GetWrites(), id, l.table.ElapsedClock.PeekTimeAt(l.table.Now))
+		}
 		if userID := roomgraph.FindRevokedInvitee(r.GetState(), id); userID != "" { // It has changed no state.
 			l.table.Notices.ObserveMember(r.GetState(), userID)
 		}

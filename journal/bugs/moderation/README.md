@@ -1,5 +1,6 @@
 # Bugs: bans, kicks, locks, roles and the end of a call
 
+- [An admission worked again after the event that ended it was revoked](revoked-ending-returns-an-admission.md)
 - [An admitted account could not be kicked, leave, moderate or own the room](admitted-account-is-no-member.md)
 - [An admitted guest was refused after its server had left the room](admitted-guest-refused-after-an-exit.md)
 - [A restart during an interrupted fetch made a new invite ineffective](adopted-marker-refuses-a-new-invite.md)

@@ -9,7 +9,7 @@ Its lifetime depended on [wall](../../bugs/moderation/wall-clock-decides-links-a
 | --- | --- | --- |
 | Floor, lifting of a silence | The sender's demotion or ban | Counts, unless it is backdated |
 | Link | The creator's demotion or exit | Counts if the link's server has applied it |
-| Admission | A removal, a closing, `guest_rule refused`, the server user's exit, and behind a lock the admitter's demotion or exit | Does not count |
+| Admission | A removal, a closing, `guest_rule refused`, the server user's exit, and behind a lock the admitter's demotion or exit | Counts if the user's server has applied it |
 
 Links and decisions expire by the elapsed clock. The server that signed a floor revokes it when it ends, with the next stamp, which servers of release 0.4 obey too.
 
@@ -27,6 +27,6 @@ A fast clock there ends a floor on all servers. One that was visibly set back en
 
 ## What remains
 
-- An admission works again if the event that ended it is revoked later. Storing each end would take a write for every guest at the end of a call.
+- An admission worked again if the event that ended it was revoked later, since storing each end would take a write for every guest. The server now [stores the event instead](../../bugs/moderation/revoked-ending-returns-an-admission.md).
 - Stamps order concurrent floors and silences, so wall clocks decide which of two such requests wins. All servers agree on the winner.
 - After an unmeasured downtime, a fast wall clock suspends an admission until it is corrected, and another server's floor until that server is heard.

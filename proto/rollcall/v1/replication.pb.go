@@ -1074,6 +1074,8 @@ type Erasure struct {
 	HasClosedNotices bool `protobuf:"varint,160,opt,name=has_closed_notices,json=hasClosedNotices,proto3" json:"has_closed_notices,omitempty"`
 	// The user's server. Only in the store and the log.
 	Origin string `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Only in the store and the log of the user's server. It closes the older invitations that arrive later.
+	RequestedElapsedUs int64 `protobuf:"varint,440,opt,name=requested_elapsed_us,json=requestedElapsedUs,proto3" json:"requested_elapsed_us,omitempty"`
 	// The fields below are only in the store, and the lists only on the user's server.
 	IsDone             bool     `protobuf:"varint,4,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
 	ConfirmedServers   []string `protobuf:"bytes,5,rep,name=confirmed_servers,json=confirmedServers,proto3" json:"confirmed_servers,omitempty"`
@@ -1140,6 +1142,13 @@ func (x *Erasure) GetOrigin() string {
 		return x.Origin
 	}
 	return ""
+}
+
+func (x *Erasure) GetRequestedElapsedUs() int64 {
+	if x != nil {
+		return x.RequestedElapsedUs
+	}
+	return 0
 }
 
 func (x *Erasure) GetIsDone() bool {
@@ -3673,12 +3682,13 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x11tip_created_at_ms\x18\x03 \x01(\x03R\x0etipCreatedAtMs\x12\x16\n" +
 	"\x06bounds\x18\x04 \x03(\x04R\x06bounds\x12-\n" +
 	"\x12provisional_bounds\x18\x05 \x03(\x04R\x11provisionalBounds\x12\x17\n" +
-	"\aroom_id\x18\x06 \x01(\tR\x06roomId\"\xb2\x02\n" +
+	"\aroom_id\x18\x06 \x01(\tR\x06roomId\"\xe5\x02\n" +
 	"\aErasure\x12\x1b\n" +
 	"\tuser_hash\x18\x01 \x01(\fR\buserHash\x12\x1b\n" +
 	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\x12-\n" +
 	"\x12has_closed_notices\x18\xa0\x01 \x01(\bR\x10hasClosedNotices\x12\x16\n" +
-	"\x06origin\x18\x03 \x01(\tR\x06origin\x12\x17\n" +
+	"\x06origin\x18\x03 \x01(\tR\x06origin\x121\n" +
+	"\x14requested_elapsed_us\x18\xb8\x03 \x01(\x03R\x12requestedElapsedUs\x12\x17\n" +
 	"\ais_done\x18\x04 \x01(\bR\x06isDone\x12+\n" +
 	"\x11confirmed_servers\x18\x05 \x03(\tR\x10confirmedServers\x12/\n" +
 	"\x13unconfirmed_servers\x18\x06 \x03(\tR\x12unconfirmedServers\x12/\n" +
