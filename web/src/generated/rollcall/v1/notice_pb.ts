@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/notice.proto.
  */
 export const file_rollcall_v1_notice: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9ub3RpY2UucHJvdG8SC3JvbGxjYWxsLnYxIoQCCgZOb3RpY2USDwoHdXNlcl9pZBgBIAEoCRIPCgdyb29tX2lkGAIgASgJEhEKCXJvb21fbmFtZRgDIAEoCRIRCglzZW5kZXJfaWQYBCABKAkSCgoCaWQYBSABKAwSFQoNaXNfd2l0aGRyYXdhbBgGIAEoCBIPCgdpc19yaW5nGAcgASgIEhMKC3NlbmRlcl9uYW1lGAggASgJEhQKDHJlbWFpbmluZ19tcxgJIAEoDRIWCg5lbmRfZWxhcHNlZF91cxgKIAEoAxIRCglpc19jbG9zZWQYCyABKAgSEgoJaW52aXRlX2lkGKABIAEoDBIUCgtlYXJsaWVyX2lkcxjIASADKAwiiAEKDU5vdGljZU1lc3NhZ2USFgoMc3Vic2NyaXB0aW9uGAEgASgISAASJwoEcGFnZRgCIAEoCzIXLnJvbGxjYWxsLnYxLk5vdGljZVBhZ2VIABIZCg9hY2tub3dsZWRnZW1lbnQYAyABKAhIABITCgpjbG9zZWRfaWRzGKABIAMoDEIGCgRib2R5IlwKCk5vdGljZVBhZ2USKAoGcmFuZ2VzGAEgAygLMhgucm9sbGNhbGwudjEuTm90aWNlUmFuZ2USJAoHbm90aWNlcxgCIAMoCzITLnJvbGxjYWxsLnYxLk5vdGljZSIxCgtOb3RpY2VSYW5nZRIRCglmaXJzdF9rZXkYASABKAwSDwoHZW5kX2tleRgCIAEoDCKpAQoLUm9vbUxpc3RpbmcSDwoHcm9vbV9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEjQKBmxldmVscxgDIAMoCzIkLnJvbGxjYWxsLnYxLlJvb21MaXN0aW5nLkxldmVsc0VudHJ5EhYKDmlzX3BhcnRpY2lwYW50GAQgASgIGi0KC0xldmVsc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEiKwoMQ2xvc2VkTm90aWNlEgoKAmlkGAEgASgMEg8KB2lzX3JpbmcYAiABKAhiBnByb3RvMw");
+  fileDesc("Chhyb2xsY2FsbC92MS9ub3RpY2UucHJvdG8SC3JvbGxjYWxsLnYxIrICCgZOb3RpY2USDwoHdXNlcl9pZBgBIAEoCRIPCgdyb29tX2lkGAIgASgJEhEKCXJvb21fbmFtZRgDIAEoCRIRCglzZW5kZXJfaWQYBCABKAkSCgoCaWQYBSABKAwSFQoNaXNfd2l0aGRyYXdhbBgGIAEoCBIPCgdpc19yaW5nGAcgASgIEhMKC3NlbmRlcl9uYW1lGAggASgJEhQKDHJlbWFpbmluZ19tcxgJIAEoDRIWCg5lbmRfZWxhcHNlZF91cxgKIAEoAxIRCglpc19jbG9zZWQYCyABKAgSEgoJaW52aXRlX2lkGKABIAEoDBIUCgtlYXJsaWVyX2lkcxjIASADKAwSGwoSY3JlYXRlZF9lbGFwc2VkX3VzGLgDIAEoAxIPCgZhZ2VfbXMYuQMgASgDIogBCg1Ob3RpY2VNZXNzYWdlEhYKDHN1YnNjcmlwdGlvbhgBIAEoCEgAEicKBHBhZ2UYAiABKAsyFy5yb2xsY2FsbC52MS5Ob3RpY2VQYWdlSAASGQoPYWNrbm93bGVkZ2VtZW50GAMgASgISAASEwoKY2xvc2VkX2lkcxigASADKAxCBgoEYm9keSJcCgpOb3RpY2VQYWdlEigKBnJhbmdlcxgBIAMoCzIYLnJvbGxjYWxsLnYxLk5vdGljZVJhbmdlEiQKB25vdGljZXMYAiADKAsyEy5yb2xsY2FsbC52MS5Ob3RpY2UiMQoLTm90aWNlUmFuZ2USEQoJZmlyc3Rfa2V5GAEgASgMEg8KB2VuZF9rZXkYAiABKAwiqQEKC1Jvb21MaXN0aW5nEg8KB3Jvb21faWQYASABKAkSDAoEbmFtZRgCIAEoCRI0CgZsZXZlbHMYAyADKAsyJC5yb2xsY2FsbC52MS5Sb29tTGlzdGluZy5MZXZlbHNFbnRyeRIWCg5pc19wYXJ0aWNpcGFudBgEIAEoCBotCgtMZXZlbHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIisKDENsb3NlZE5vdGljZRIKCgJpZBgBIAEoDBIPCgdpc19yaW5nGAIgASgIYgZwcm90bzM");
 
 /**
  * Notice tells a user's server of an invite or a ring. The server that writes it is its announcer. Its key is the first
@@ -103,6 +103,20 @@ export type Notice = Message<"rollcall.v1.Notice"> & {
    * @generated from field: repeated bytes earlier_ids = 200;
    */
   earlierIds: Uint8Array[];
+
+  /**
+   * In an invitation in its announcer's store: zero, or a reading of the elapsed clock that does not precede the invite.
+   *
+   * @generated from field: int64 created_elapsed_us = 440;
+   */
+  createdElapsedUs: bigint;
+
+  /**
+   * In an invitation on a link: a lower bound of its age at the writing of the frame.
+   *
+   * @generated from field: int64 age_ms = 441;
+   */
+  ageMs: bigint;
 };
 
 /**
