@@ -57,6 +57,7 @@ type Edge struct {
 	// link is nil while there is no core.
 	link           atomic.Pointer[Link]
 	overload       overloadState
+	capacity       connectionCapacity
 	pendingResumes pendingResumes
 	leases         leaseReplica
 	lapsed         lapsedRooms

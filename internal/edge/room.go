@@ -72,6 +72,8 @@ type room struct {
 	held               heldSet
 	// lapsedEntries has the members that the core lists and lapses.go omits.
 	lapsedEntries map[event.MembershipID]*pb.RoomEntry
+	// isClosed is set once the edge has removed the room.
+	isClosed bool
 }
 
 // origin is one server's part in a room.
@@ -240,7 +242,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 			listing: listing{handle: r.lastHandle, addedVersion: r.version}, origin: r.ensureOrigin(entry.ServerName), userID: entry.UserId, prefix: id.GetPrefix(),
 			profile: event.ReadProfile(entry.Content), content: entry.Content, isSender: entry.Content.IsSender, addedAt: now,
 		}
-		changed.origin.memberCount++
+		r.addMemberCount(changed.origin, 1)
 		changed.replaceExpiredSender()
 		r.byID[id], r.lastAddedVersion = changed, r.version
 		r.byHandle.addMember(changed)
@@ -289,7 +291,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	r.byHandle.removeMember(removed)
 	r.byName.removeMember(removed)
 	r.byPrefix.removeMember(removed)
-	removed.origin.memberCount--
+	r.addMemberCount(removed.origin, -1)
 	removed.setUnconfirmed(false)
 	if removed.isSender && removal.Reason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED {
 		removed.origin.hasExpiredSender = true
@@ -362,5 +364,7 @@ func (r *room) close() (attached []*session) {
 	}
 	r.outboxes, r.summaryOutboxCount, r.reports = nil, 0, reportQueue{}
 	clear(r.outboxesByPrefix)
+	r.isClosed = true
+	r.edge.capacity.homeMemberCount.Add(-int64(r.origins[0].memberCount))
 	return attached
 }

@@ -62,6 +62,7 @@ type session struct {
 	expiredTokenJoin *pb.Join
 	// isJoining is set from a Join to the core's answer, and isResuming with it if that Join is a resume.
 	isJoining, isResuming bool
+	claim                 connectionClaim
 	// join is the last Join, and pendingRequestIDs the requests that the core has yet to answer.
 	join              *pb.ClientMessage
 	pendingRequestIDs []uint32
@@ -272,8 +273,15 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 			return err
 		}
 	}
+	if join := request.GetJoin(); join != nil {
+		if err := s.claimConnection(join); err != nil {
+			s.closeConnection(err)
+			return err
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.releaseUnusedClaim()
 	link := s.ensureLink()
 	if link == nil && (request.GetJoin() == nil || s.outbox != nil || !s.edge.options.HasOtherEdges) || link != s.attachedLink && s.hasExpiredToken(request) {
 		return errNoCore
@@ -285,7 +293,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		s.join, s.joinedAt, s.joinArrivedAt, s.keepAliveAt = request, writtenAt, arrivedAt, max(s.keepAliveAt, writtenAt)
 		s.isJoinAdmittedAsNew = isAdmittedAsNew
 		s.setJoining(true)
-		s.connection.SetPhase(gateway.InCall)
+		s.setPhase(gateway.InCall)
 		s.recordKeepAlive(writtenAt)
 		// A core that has not attached the session yet sends no Detachment.
 		if s.isReattaching && s.outbox != nil {
@@ -354,7 +362,7 @@ func (s *session) applyReply(reply *pb.Reply) {
 	s.pendingRequestIDs = slices.DeleteFunc(s.pendingRequestIDs, func(id uint32) bool { return id == reply.RequestId })
 	// A refused resume may have a running lease. MembershipEnded tells if it has none.
 	if s.isJoining && !s.isResuming && reply.RequestId == s.join.RequestId && reply.GetError() != nil && s.outbox == nil {
-		s.connection.SetPhase(gateway.Refused)
+		s.setPhase(gateway.Refused)
 	}
 	s.setJoining(s.isJoining && reply.RequestId != s.join.RequestId)
 	if !s.isJoining {
@@ -410,7 +418,7 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 	}
 	s.attachedJoin, s.hasAttached, s.leadingSize = join, true, len(s.messages)
 	s.rejoinDeadline = math.MaxInt64
-	s.connection.SetPhase(gateway.InCall)
+	s.setPhase(gateway.InCall)
 	s.setJoining(false)
 	_ = s.releaseLobbyBundle() // The recipients of a refused bundle ask for the key.
 	s.mutex.Unlock()
@@ -431,7 +439,7 @@ func (s *session) detachOutbox() {
 		s.outbox = nil
 	}
 	if !s.isJoining {
-		s.connection.SetPhase(gateway.Idle)
+		s.setPhase(gateway.Idle)
 	}
 }
 
@@ -456,6 +464,7 @@ func (s *session) Close() {
 	}
 	s.setJoining(false)
 	s.isClosed, s.messages = true, nil
+	s.edge.capacity.replaceClaim(&s.claim, noClaim)
 	if s.outbox != nil {
 		if s.edge.link.Load() == nil {
 			s.rememberResume(s.createResume(), s.keepAliveAt)

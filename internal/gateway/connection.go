@@ -213,4 +213,6 @@ func (c *connection) beginClose(reason closeReason, cause error) {
 		encoded = encodeMessage(NewRefusal(0, apierror.Encode(cause)))
 	}
 	c.sendLast(encoded, getCloseStatus(reason, cause))
+	// The device that a resume has replaced never closes its side.
+	tcp.AllowEviction(unwrapSocket(c.socket), refusedEvictionDelay, func() {})
 }

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// When the descriptors run out, the listener spares only the WebSockets in the phase InCall, of which an account has a limited
+// When the descriptors run out, the listener spares only the live WebSockets in the phase InCall, of which an account has a limited
 // number, and the admin's connections. An unmarked one that waits for admission is closed at once, and the others after these delays.
 const (
 	// silentEvictionDelay runs from the accept, which a client's first bytes follow without a round trip.
@@ -26,6 +27,9 @@ const (
 	idleEvictionDelay = 3 * time.Second
 	// refusedEvictionDelay runs from the refusal of a Join, and covers its write. It is below the retry hints, since each retry restarts it.
 	refusedEvictionDelay = 100 * time.Millisecond
+	// memberEvictionSilence takes a member's connection for dead, as after a change of its network. The membership keeps its claim
+	// on a connection, and more than half of its lease.
+	memberEvictionSilence = 2 * limits.KeepAliveInterval
 )
 
 // Phase decides whether a device's connection yields its descriptor to new ones, which may be resumes (P6).
@@ -50,7 +54,7 @@ func (c *connection) SetPhase(phase Phase) {
 	case returning:
 		tcp.AllowEviction(socket, markedEvictionDelay, c.notifyEviction)
 	case InCall:
-		tcp.SuspendEviction(socket)
+		tcp.AllowEvictionAfterSilence(socket, memberEvictionSilence)
 	case Refused:
 		tcp.AllowEviction(socket, refusedEvictionDelay, c.notifyEviction)
 	}

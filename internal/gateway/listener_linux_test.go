@@ -376,3 +376,16 @@ func TestFewRequestsDoNotWaitForTheThreadsOfJoiners(t *testing.T) {
 		checkResponse(t, h.sendInput(formatHealthRequest("")))
 	}
 }
+
+// P6: a change of network leaves a member's connection without a FIN, and its resume needs that descriptor.
+func TestMarkedConnectionPassesTheDeadConnectionOfAMember(t *testing.T) {
+	slow.SkipIfShort(t)
+	t.Parallel()
+	h := startTCPHarness(t, 1, nil)
+	member := h.dial(binarySubprotocol)
+	member.send(newHello(h.issueToken("alice", time.Hour), "laptop"), &pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{IsResume: true}}})
+	member.receiveMessage()
+	marked := h.sendInput(formatHealthRequest(h.issueMark()))
+	checkNoError(t, marked.SetReadDeadline(time.Now().Add(idleTimeout/2)))
+	checkResponse(t, marked)
+}

@@ -32,3 +32,11 @@ func limitConnections(listener *tcp.Listener, serverCount int) (connectionCount 
 	}
 	return connectionCount
 }
+
+// countNodes returns the number of nodes to which this server's devices can connect.
+func (s *server) countNodes() int {
+	if s.nodes == nil {
+		return 1
+	}
+	return 1 + len(s.listOtherNodes())
+}

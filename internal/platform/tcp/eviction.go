@@ -19,21 +19,27 @@ type evictionSet struct {
 type evictionCandidate struct {
 	evictableAt time.Time
 	onEviction  func()
+	// minSilence is zero, or the argument of AllowEvictionAfterSilence.
+	minSilence time.Duration
 }
 
 // AllowEviction lets the Listener of connection close it when that is at its limit, once delay has passed. It first
 // calls onEviction, which must not block. It replaces an earlier call, and does nothing after ForbidEviction or Close, or without a Listener.
 func AllowEviction(connection net.Conn, delay time.Duration, onEviction func()) {
-	updateEvictionSet(connection, func(set *evictionSet, c *Conn) {
-		if !c.isEvictionForbidden {
-			set.candidates[c] = evictionCandidate{time.Now().Add(delay), onEviction}
-		}
-	})
+	setCandidate(connection, evictionCandidate{evictableAt: time.Now().Add(delay), onEviction: onEviction})
 }
 
-// SuspendEviction undoes AllowEviction until its next call.
-func SuspendEviction(connection net.Conn) {
-	updateEvictionSet(connection, func(set *evictionSet, c *Conn) { delete(set.candidates, c) })
+// AllowEvictionAfterSilence is AllowEviction for the time in which the kernel has received no data for minSilence. Only Linux reports that.
+func AllowEvictionAfterSilence(connection net.Conn, minSilence time.Duration) {
+	setCandidate(connection, evictionCandidate{evictableAt: time.Now().Add(minSilence), onEviction: func() {}, minSilence: minSilence})
+}
+
+func setCandidate(connection net.Conn, candidate evictionCandidate) {
+	updateEvictionSet(connection, func(set *evictionSet, c *Conn) {
+		if !c.isEvictionForbidden {
+			set.candidates[c] = candidate
+		}
+	})
 }
 
 // ForbidEviction undoes AllowEviction permanently.
@@ -55,23 +61,39 @@ func updateEvictionSet(connection net.Conn, update func(*evictionSet, *Conn)) {
 
 // evictConnections closes every connection whose delay has passed, so that one scan serves many accepts.
 func (s *evictionSet) evictConnections() {
-	for c, onEviction := range s.findEvictable(time.Now()) {
-		onEviction()
+	for c, candidate := range s.findEvictable(time.Now()) {
+		if candidate.minSilence > 0 {
+			if silence, isKnown := c.GetInputSilence(); !isKnown || silence < candidate.minSilence || HasInput(c) {
+				s.postponeEviction(c, candidate.minSilence-silence)
+				continue
+			}
+		}
+		candidate.onEviction()
 		_ = c.Close() // It fails only if c is closed already.
 	}
 }
 
-func (s *evictionSet) findEvictable(now time.Time) map[*Conn]func() {
+// postponeEviction saves the system calls for c until it can have been silent for long enough.
+func (s *evictionSet) postponeEviction(c *Conn, delay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if candidate := s.candidates[c]; candidate.minSilence > 0 {
+		candidate.evictableAt = time.Now().Add(delay)
+		s.candidates[c] = candidate
+	}
+}
+
+func (s *evictionSet) findEvictable(now time.Time) map[*Conn]evictionCandidate {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now.Before(s.nextScanAt) {
 		return nil
 	}
 	s.nextScanAt = now.Add(evictionInterval)
-	evictable := map[*Conn]func(){}
+	evictable := map[*Conn]evictionCandidate{}
 	for c, candidate := range s.candidates {
 		if !now.Before(candidate.evictableAt) {
-			evictable[c] = candidate.onEviction
+			evictable[c] = candidate
 		}
 	}
 	return evictable

@@ -7,6 +7,7 @@
 - [A burst of device removals timed out in a room of version 2](device-removals-stall-the-server.md)
 - [A joiner's first retry hint took 13 s (K28)](first-retry-hint-is-late.md)
 - [A flood of joiners mutes the members](flood-of-joiners.md)
+- [Joins took a node's last connection, so a member that reconnected lost its membership](full-node-refuses-resumes.md)
 - [A joiner of a paused server took its two pending dials for an overload](joiner-backs-off-after-a-pause.md)
 - [A joiner waited for a minute after an overload (K28)](joiner-waits-after-an-overload.md)
 - [A member within the key rate limit muted another sender](key-flood.md)
