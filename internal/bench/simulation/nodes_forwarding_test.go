@@ -61,3 +61,21 @@ func TestLinkOutlivesTheSlowFsyncsOfItsForwarder(t *testing.T) {
 		}
 	})
 }
+
+// P8: neither leader reaches another server, so no peer's dial can replace the link, and no relay can.
+func TestLeadersWithoutUplinksLinkThroughTheirFollowers(t *testing.T) {
+	simulate(t, Options{ServerCount: 2, NodeCounts: []int{3, 3}, RoundTrip: defaultRoundTrip}, func(f *fixture) {
+		f.createRoom()
+		a := f.startDevice(deviceOptions{server: serverA, nodeIndex: 1, id: "a"}).waitJoined()
+		b := f.startDevice(deviceOptions{server: serverB, nodeIndex: 1, id: "b"}).waitJoined()
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b))
+		for index, server := range f.Servers {
+			for _, remote := range f.Servers[1-index].Nodes {
+				f.Network.Cut(server.Nodes[0].Name, remote.Name)
+			}
+		}
+		joiner := f.startDevice(deviceOptions{server: serverA, nodeIndex: 2, id: "joiner"}).waitJoined()
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b, joiner))
+		f.requireThroughout(limits.LeaseDelay, f.verifyCall(a, b, joiner))
+	})
+}

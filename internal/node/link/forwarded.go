@@ -17,7 +17,7 @@ func computeNodeLabel(address string) string {
 	return "node-" + hex.EncodeToString(digest[:16])
 }
 
-// forwardedConnection is an accepted connection of PurposePeer.
+// forwardedConnection is an accepted connection of PurposePeer, or one of DialOutbound.
 type forwardedConnection struct {
 	net.Conn
 	endpoint *Endpoint
@@ -44,7 +44,7 @@ func (c *forwardedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// CloseSilentForwards closes each connection of PurposePeer from the node at address on which a read has waited for timeout.
+// CloseSilentForwards closes each peer's connection through the node at address on which a read has waited for timeout.
 func (e *Endpoint) CloseSilentForwards(address string, timeout time.Duration) {
 	nodeLabel := computeNodeLabel(address)
 	e.forwarded.Range(func(key, _ any) bool {

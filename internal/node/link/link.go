@@ -56,7 +56,7 @@ const (
 var purposes = []Purpose{
 	PurposeProviderKeys,
 	PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeLeases, PurposeKeepAlives, purposeSpare,
-	PurposeKeys, PurposeDeviceNode, purposeTunnel,
+	PurposeKeys, PurposeDeviceNode, purposeTunnel, purposeOutbound,
 }
 
 const (

@@ -112,7 +112,7 @@ func (e *Endpoint) dialTunnel(ctx context.Context, address, tunnelAddress string
 	if err != nil {
 		return nil
 	}
-	if _, err := tunnel.Write(append([]byte{byte(len(address))}, address...)); err != nil {
+	if err := writeTarget(tunnel, address); err != nil {
 		tunnel.Close()
 		return nil
 	}
@@ -123,17 +123,13 @@ func (e *Endpoint) dialTunnel(ctx context.Context, address, tunnelAddress string
 // ServeTunnels connects other nodes to those that listAddresses returns, until ctx ends.
 func (e *Endpoint) ServeTunnels(ctx context.Context, listAddresses func() []string) {
 	e.HandleConnections(ctx, purposeTunnel, func(accepted net.Conn) {
-		timed, size := WithTimeout(accepted, handshakeTimeout), []byte{0}
-		if _, err := io.ReadFull(timed, size); err != nil {
-			return
-		}
-		address := make([]byte, size[0])
-		if _, err := io.ReadFull(timed, address); err != nil || !slices.Contains(listAddresses(), string(address)) {
+		address, err := readTarget(accepted)
+		if err != nil || !slices.Contains(listAddresses(), address) {
 			return
 		}
 		dialContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		if socket, err := e.connectSocket(dialContext, cmp.Or(e.options.AddressOverrides[string(address)], string(address))); err == nil {
+		if socket, err := e.connectSocket(dialContext, cmp.Or(e.options.AddressOverrides[address], address)); err == nil {
 			Splice(ctx, accepted, socket, spareTimeout)
 		}
 	})

@@ -12,7 +12,7 @@ func TestAllowEvictionDoesNotUndoForbidEviction(t *testing.T) {
 	ForbidEviction(forbidden)
 	AllowEviction(forbidden, 0, func() {})
 	AllowEviction(allowed, 0, func() {})
-	if evictable := listener.evictions.findEvictable(time.Now()); len(evictable) != 1 || evictable[allowed] == nil {
+	if evictable := listener.evictions.findEvictable(time.Now()); len(evictable) != 1 || evictable[allowed].onEviction == nil {
 		t.Errorf("the evictable connections are %v, expected only %p", evictable, allowed)
 	}
 }

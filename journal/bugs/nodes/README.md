@@ -67,3 +67,4 @@
 - [A wiped node drew a new ID whenever its leader was briefly silent](joining-node-redraws-its-id.md)
 - [A stream that began during a peer's adoption had that peer's live members as absent](stream-during-a-peers-adoption.md)
 - [A node that started empty during an outage of the OIDC provider accepted no device](replaced-node-lacks-oidc-keys.md)
+- [A leader without an uplink kept leading, and its server could dial nobody](leader-without-uplink.md)

@@ -12,11 +12,13 @@
 | [resume-storm](resume-storm.md) | 18,000 devices return at once |
 | [overload](overload.md) | New work waits behind open connections |
 | [resume-mark](resume-mark.md) | The server issues the mark that gives a returning device priority |
+| [resume-reserve](resume-reserve.md) | Joins leave a connection for every membership |
 | [lock-convoys](lock-convoys.md) | Devices share a hold of the engine's mutex |
 | [packet-budget](packet-budget.md) | One packet budget under feedback |
 | [catch-up](catch-up.md) | Recoveries at peak load |
 | [cpu-reserve](cpu-reserve.md) | A reserve of CPU time for running calls |
 | [slow-node](slow-node.md) | A node measures its availability, and leaves its work to a much faster one |
+| [dials-through-voters](dials-through-voters.md) | A leader that does not reach a peer dials it through another voter |
 | [restart-admission](restart-admission.md) | Joins, handshakes and keys after a restart |
 | [partial-renewals](partial-renewals.md) | Recovery for each membership |
 | [several-nodes](several-nodes.md) | A server of several nodes |

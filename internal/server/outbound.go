@@ -1,0 +1,54 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/node/link"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// outboundTargetFormat names a server and an index of its addresses, since each node has its own address_overrides.
+const outboundTargetFormat = "%s %d"
+
+// dialPeer is the Dial of a run. A leader that does not reach address dials it through another voter (P8).
+func (s *server) dialPeer(ctx context.Context, network, address string) (net.Conn, error) {
+	if s.nodes == nil {
+		return s.Dial(ctx, network, address)
+	}
+	return link.RaceDials(ctx,
+		func(ctx context.Context) (net.Conn, error) { return s.Dial(ctx, network, address) },
+		func(ctx context.Context) (net.Conn, error) { return s.dialThroughVoter(ctx, address) })
+}
+
+// dialThroughVoter draws the voter, so that the repeated dials of a peer try each.
+func (s *server) dialThroughVoter(ctx context.Context, address string) (net.Conn, error) {
+	voters := s.selectOtherNodes(func(listed *pb.NodeStatus) bool { return isVoting(listed) && listed.IsReachable })
+	current := s.Directory.Get()
+	for _, peer := range current.ListServers() {
+		addresses, _ := federation.ListAddresses(current, s.Config.Federation.AddressOverrides, peer.Name) // A revoked server has none.
+		if index := slices.Index(addresses, address); index >= 0 && len(voters) > 0 {
+			return s.nodes.links.DialOutbound(ctx, voters[rand.IntN(len(voters))], fmt.Sprintf(outboundTargetFormat, peer.Name, index))
+		}
+	}
+	return nil, errors.New("no other voter is reachable, or the directory lacks the address")
+}
+
+// dialOutboundTarget opens the socket for another node's dialThroughVoter.
+func (s *server) dialOutboundTarget(ctx context.Context, target string) (net.Conn, error) {
+	var name string
+	var index uint
+	if _, err := fmt.Sscanf(target, outboundTargetFormat, &name, &index); err != nil {
+		return nil, err
+	}
+	addresses, err := federation.ListAddresses(s.Directory.Get(), s.Config.Federation.AddressOverrides, name)
+	if err != nil {
+		return nil, err
+	}
+	return s.Dial(ctx, "tcp", addresses[index%uint(len(addresses))])
+}
