@@ -12,6 +12,8 @@ var (
 	errStopping = errors.New("server is stopping")
 )
 
+func (n *Network) isArbiterOf(peerName string) bool { return n.options.ServerName < peerName }
+
 // arbitrateConnection decides whether the authenticated connection c becomes the link of its pair. The
 // server with the lower name is the arbiter: it alone decides, so both ends choose the same one of
 // any number of simultaneous connections.
@@ -19,7 +21,7 @@ func (n *Network) arbitrateConnection(c *connection, guard *socketGuard) error {
 	if err := n.consultOpenLink(c); err != nil {
 		return err
 	}
-	if n.options.ServerName < c.peerHello.ServerName {
+	if n.isArbiterOf(c.peerHello.ServerName) {
 		err := n.adoptConnection(c, guard, nil)
 		if err != nil {
 			return c.refuseRequest(err)
@@ -72,14 +74,14 @@ func (n *Network) adoptConnection(c *connection, guard *socketGuard, verdict *pb
 func (n *Network) computeVerdict(p *peer, c *connection) *pb.LinkVerdict {
 	current, hello := p.getOpenSession(), c.peerHello
 	if current != nil && hello.Incarnation == p.incarnation {
-		state := current.getState(n.options.Clock.Now())
+		now := n.options.Clock.Now()
+		state := current.getState(now)
 		isKnownToPeer := hello.LinkNumber == p.lastLinkNumber
-		isImprovement := state.newest.relayName != "" && c.relayName == "" ||
-			state.newest.authenticate(n.options.Directory.Get(), n.options.ServerName) != nil
+		hasRetiredKey := state.newest.authenticate(n.options.Directory.Get(), n.options.ServerName) != nil
 		switch {
 		case isKnownToPeer && !hello.IsLinkOpen, state.silence >= suspectSilence:
 			// The open link is dead.
-		case !isImprovement, state.isMigrating:
+		case state.isMigrating, !hasRetiredKey && !p.choice.acceptPath(state, c, now):
 			return nil
 		case isKnownToPeer:
 			return &pb.LinkVerdict{LinkNumber: p.lastLinkNumber, IsMigration: true}

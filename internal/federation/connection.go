@@ -34,6 +34,8 @@ type connection struct {
 	echo              clock.Echo
 	localKey, peerKey ed25519.PublicKey
 	peerHello         *pb.LinkHello
+	// roundTrip is the shortest step of the handshake.
+	roundTrip time.Duration
 	// relayName is empty on a direct path.
 	relayName string
 	// peerDirectoryVersion is the newest version that the peer is known to have or to have been sent.
@@ -173,6 +175,7 @@ func (n *Network) startTLS(socket net.Conn, newTLS func(net.Conn, *tls.Config) *
 	if err := c.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake for protocol %s: %w", n.getProtocolName(), err)
 	}
+	c.roundTrip = n.options.Clock.Now().Sub(now)
 	state := c.ConnectionState()
 	if state.NegotiatedProtocol != n.getProtocolName() {
 		return nil, fmt.Errorf("the other end does not support protocol %s, so it is not a federation endpoint", n.getProtocolName())

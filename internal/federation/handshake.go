@@ -137,7 +137,7 @@ func (n *Network) installDirectory(content []byte) error {
 // runDialerHandshake runs the dialer's half of the exchange of hellos and directories, and authenticates
 // the server hello.PeerName.
 func (n *Network) runDialerHandshake(c *connection, hello *pb.LinkHello) error {
-	announced := n.options.Directory.Get()
+	announced, startedAt := n.options.Directory.Get(), n.options.Clock.Now()
 	c.relayName = hello.RelayName
 	if err := c.writeMessage(n.completeHello(c, hello, announced)); err != nil {
 		return err
@@ -145,6 +145,7 @@ func (n *Network) runDialerHandshake(c *connection, hello *pb.LinkHello) error {
 	if err := n.readHello(c, maxControlSize); err != nil {
 		return err
 	}
+	c.roundTrip = min(c.roundTrip, n.options.Clock.Now().Sub(startedAt))
 	answer := c.peerHello
 	if answer.ServerName != hello.PeerName {
 		return fmt.Errorf("the address belongs to server %q, expected %q", answer.ServerName, hello.PeerName)

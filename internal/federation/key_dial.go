@@ -122,6 +122,9 @@ func (k *KeyNetwork) dialKeyLink(round context.Context, dialer *keyDialer, addre
 	if err == nil {
 		err = n.runDialerHandshake(c, &pb.LinkHello{PeerName: dialer.name, Purpose: pb.LinkPurpose_LINK_PURPOSE_LINK})
 	}
+	if err == nil && c.roundTrip >= maxKeyLinkRoundTrip {
+		return errSlowKeyLink
+	}
 	if err == nil {
 		_, err = c.readVerdict()
 	}

@@ -19,7 +19,10 @@ import (
 // maxAcceptedKeyLinkCount bounds the key links from one server. Each of its nodes has one, and two while it replaces that.
 const maxAcceptedKeyLinkCount = 128
 
-var errNoKeyLinks = errors.New("this node takes no key links now")
+var (
+	errNoKeyLinks  = errors.New("this node takes no key links now")
+	errSlowKeyLink = fmt.Errorf("the round trip of the direct path is at least %v", maxKeyLinkRoundTrip)
+)
 
 // KeyHandler gets the messages of one key link.
 type KeyHandler interface {
@@ -121,6 +124,8 @@ func (k *KeyNetwork) checkLinks(now clock.Time, hasStalled bool) {
 			open.session.Close(errNoKeyLinks)
 		case open.dialer != nil && now >= open.dialer.neededUntil:
 			open.session.Close(errIdle)
+		case open.dialer != nil && open.session.getState(now).baseRoundTrip >= maxKeyLinkRoundTrip:
+			open.session.Close(errSlowKeyLink)
 		}
 	}
 	for name, dialer := range k.dialers {

@@ -62,6 +62,7 @@ type peer struct {
 
 	direct, relayed dialSchedule
 	search          relaySearch
+	choice          pathChoice
 	// lastQueryAt is when this peer was last sent a relay query. queriedTargets are those of its own
 	// latest query, received at queriedAt, that have not been offered yet.
 	lastQueryAt, queriedAt clock.Time
@@ -161,6 +162,7 @@ func (p *peer) recordConnection(c *connection) {
 	p.hasOtherNodes = c.peerHello.HasOtherNodes
 	p.checkedDirectory, p.lastQueryAt, p.version = nil, 0, c.peerHello.Version
 	p.relayed.cancelDials()
+	p.choice.nextDirectDialAt = 0
 	if c.relayName == "" {
 		p.direct.cancelDials()
 		p.lastError = ""
@@ -215,11 +217,14 @@ func (n *Network) startDials(p *peer, now clock.Time) {
 		return
 	}
 	s, relayName := p.getOpenSession(), ""
+	var state sessionState
 	if s != nil {
-		relayName = s.getState(now).newest.relayName
+		state = s.getState(now)
+		relayName = state.newest.relayName
 	}
+	seeksDirectPath := s == nil || relayName != "" && (now >= p.choice.nextDirectDialAt || state.silence >= suspectSilence)
 	hasRetiredKey := s != nil && p.retiredKeySince != 0
-	if p.direct.isDue(now) && (hasRetiredKey || p.isNeeded(now) && (s == nil || relayName != "")) {
+	if p.direct.isDue(now) && (hasRetiredKey || p.isNeeded(now) && seeksDirectPath) {
 		if p.unansweredSince == 0 || now.Sub(p.direct.lastStartedAt) > dialInterval+stallThreshold {
 			p.unansweredSince = now
 		}
@@ -229,9 +234,9 @@ func (n *Network) startDials(p *peer, now clock.Time) {
 		return
 	}
 	if s == nil && p.requireCount > 0 {
-		relayName = p.search.selectRelay(now)
-	} else if !hasRetiredKey {
-		return
+		relayName = p.search.selectRelay(now, nil)
+	} else if s != nil && !hasRetiredKey {
+		relayName = p.selectFasterRelay(state, now)
 	}
 	if relayName != "" {
 		n.startDialRound(p, &p.relayed, relayName, now)
@@ -284,10 +289,22 @@ func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, a
 		defer cancelDeadline()
 		err := explainFailure(ctx, n.dialLink(ctx, schedule, p.name, relayName, addressIndex, endPending))
 		endPending()
-		if err != nil && !errors.Is(err, errDuplicate) && !errors.Is(err, errDialSuperseded) {
+		if errors.Is(err, errDuplicate) {
+			n.recordDuplicateDial(p, relayName)
+		} else if err != nil && !errors.Is(err, errDialSuperseded) {
 			n.recordDialFailure(p, relayName, err)
 		}
 	})
+}
+
+// recordDuplicateDial delays the next direct dial if the arbiter has preferred a relay. It takes n.mutex.
+func (n *Network) recordDuplicateDial(p *peer, relayName string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if s, now := p.getOpenSession(), n.options.Clock.Now(); relayName == "" && s != nil && s.getState(now).newest.relayName != "" {
+		p.choice.nextDirectDialAt = now.Add(alternativeDialInterval)
+		p.lastError = "the direct path answers, but is or recently was too slow"
+	}
 }
 
 // dialLink offers the server name a connection for the link, through relayName unless that is empty.

@@ -35,12 +35,12 @@ type relayOffer struct {
 }
 
 // findRelay returns the valid offer that was tried longest ago, and of those the fastest. A relay
-// that offers and then fails therefore delays the next one by a single dial.
-func (s *relaySearch) findRelay(now clock.Time) (bestName string) {
+// that offers and then fails therefore delays the next one by a single dial. isEligible may be nil.
+func (s *relaySearch) findRelay(now clock.Time, isEligible func(name string, offer relayOffer) bool) (bestName string) {
 	var best relayOffer
 	for name, offer := range s.offers {
 		isBetter := cmp.Or(cmp.Compare(offer.lastTriedAt, best.lastTriedAt), cmp.Compare(offer.roundTrip, best.roundTrip)) < 0
-		if now < offer.expiresAt && (bestName == "" || isBetter) {
+		if now < offer.expiresAt && (bestName == "" || isBetter) && (isEligible == nil || isEligible(name, offer)) {
 			bestName, best = name, offer
 		}
 	}
@@ -48,8 +48,8 @@ func (s *relaySearch) findRelay(now clock.Time) (bestName string) {
 }
 
 // selectRelay is findRelay for a dial that starts now.
-func (s *relaySearch) selectRelay(now clock.Time) string {
-	name := s.findRelay(now)
+func (s *relaySearch) selectRelay(now clock.Time, isEligible func(name string, offer relayOffer) bool) string {
+	name := s.findRelay(now, isEligible)
 	if offer, ok := s.offers[name]; ok {
 		offer.lastTriedAt = now
 		s.offers[name] = offer
@@ -72,7 +72,7 @@ func (p *peer) updateSearch(now clock.Time) (isSearching, isExhausted bool) {
 		p.search.startsAt = now.Add(relayQueryInterval) // The direct dial goes first.
 	}
 	duration := now.Sub(p.search.startsAt)
-	return duration >= 0 || now < p.search.needsRefusalsUntil, duration >= relayQueryInterval && p.search.findRelay(now) == "" || duration >= 3*relayQueryInterval
+	return duration >= 0 || now < p.search.needsRefusalsUntil, duration >= relayQueryInterval && p.search.findRelay(now, nil) == "" || duration >= 3*relayQueryInterval
 }
 
 // SearchRelay asks the linked servers at once whether they reach the server name, which must be required. It reports
@@ -92,28 +92,33 @@ func (n *Network) SearchRelay(name string) (isPending bool) {
 
 // searchRelays sends the queries that are due.
 func (n *Network) searchRelays(now clock.Time) {
-	var targets []string
+	var targets, slowTargets []string
 	needsAllServers, needsRefusals := false, false
 	for _, p := range n.peers {
 		if isSearching, isExhausted := p.updateSearch(now); isSearching {
 			targets = append(targets, p.name)
 			needsAllServers = needsAllServers || isExhausted
 			needsRefusals = needsRefusals || now < p.search.needsRefusalsUntil
+		} else if n.updateSlowness(p, now) {
+			slowTargets = append(slowTargets, p.name)
 		}
 	}
 	slices.Sort(targets)
 	hasChanged := !slices.Equal(targets, n.relayTargets)
 	n.relayTargets = targets
-	if len(targets) == 0 {
+	if len(targets)+len(slowTargets) == 0 {
 		return
 	}
-	query := &pb.LinkControl{RelayQueries: targets, NeedsRelayRefusals: needsRefusals}
+	query := &pb.LinkControl{RelayQueries: targets, SlowLinkQueries: slowTargets, NeedsRelayRefusals: needsRefusals}
 	for _, p := range n.peers {
 		if needsAllServers {
 			p.interestUntil = now.Add(relayQueryLifetime)
 		}
 		if s := p.getOpenSession(); s != nil && (hasChanged || now.Sub(p.lastQueryAt) >= relayQueryInterval) && s.getState(now).newest.relayName == "" {
 			p.lastQueryAt = now
+			if len(slowTargets) > 0 {
+				s.requestProbe(now)
+			}
 			s.sendControl(query)
 		}
 	}
@@ -121,13 +126,13 @@ func (n *Network) searchRelays(now clock.Time) {
 
 // handleRelayControl records the queries, offers and refusals that sender sent. It takes n.mutex.
 func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) error {
-	if count := len(control.RelayQueries) + len(control.RelayOffers) + len(control.RelayRefusals); count > directory.MaxServerCount {
+	if count := len(control.RelayQueries) + len(control.SlowLinkQueries) + len(control.RelayOffers) + len(control.RelayRefusals); count > directory.MaxServerCount {
 		return fmt.Errorf("%w: %d relay queries, offers and refusals, limit is %d", errProtocol, count, directory.MaxServerCount)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := n.options.Clock.Now()
-	if len(control.RelayQueries) > 0 {
+	if len(control.RelayQueries)+len(control.SlowLinkQueries) > 0 {
 		sender.queriedAt, sender.queriedTargets, sender.refusableTargets = now, sender.queriedTargets[:0], nil
 	}
 	for _, name := range control.RelayQueries {
@@ -140,6 +145,12 @@ func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) erro
 	if control.NeedsRelayRefusals {
 		sender.refusableTargets = slices.Clone(sender.queriedTargets)
 	}
+	for _, name := range control.SlowLinkQueries {
+		if target := n.peers[name]; target != nil && target != sender && target.getOpenSession() != nil {
+			sender.queriedTargets = append(sender.queriedTargets, target)
+			target.session.requestProbe(now)
+		}
+	}
 	for _, name := range control.RelayRefusals {
 		if target := n.peers[name]; target != nil && now < target.search.needsRefusalsUntil {
 			if target.search.refusals == nil {
@@ -150,7 +161,7 @@ func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) erro
 	}
 	for _, received := range control.RelayOffers {
 		target := n.peers[received.ServerName]
-		if target == nil || target == sender || target.search.startsAt == 0 || now < target.search.startsAt {
+		if target == nil || target == sender || (target.search.startsAt == 0 || now < target.search.startsAt) && !target.choice.acceptsOffers(now) {
 			continue // The direct dial goes first, and the next query repeats the offer.
 		}
 		if target.search.offers == nil {
@@ -158,7 +169,7 @@ func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) erro
 		}
 		offer := target.search.offers[sender.name]
 		offer.expiresAt = now.Add(relayQueryLifetime)
-		offer.roundTrip = sender.session.getState(now).roundTrip + time.Duration(received.RoundTripUs)*time.Microsecond
+		offer.roundTrip = sender.session.getState(now).pendingRoundTrip + time.Duration(received.RoundTripUs)*time.Microsecond
 		target.search.offers[sender.name] = offer
 	}
 	return nil
@@ -185,7 +196,7 @@ func (n *Network) answerRelayQueries(source *peer, now clock.Time) {
 		if state.newest.relayName != "" || state.silence > maxSilence {
 			return false
 		}
-		offers = append(offers, &pb.LinkRelayOffer{ServerName: target.name, RoundTripUs: uint32(state.roundTrip.Microseconds())})
+		offers = append(offers, &pb.LinkRelayOffer{ServerName: target.name, RoundTripUs: uint32(state.pendingRoundTrip.Microseconds())})
 		return true
 	})
 	var refusals []string

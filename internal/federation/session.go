@@ -178,13 +178,14 @@ func advanceConnection(direction **connection) {
 
 // sessionState is a snapshot of a session.
 type sessionState struct {
-	newest               *connection
-	isMigrating          bool
-	silence              time.Duration
-	roundTrip            time.Duration
-	windowSize           int64
-	queueSizes           laneSizes
-	peerDirectoryVersion uint64
+	newest      *connection
+	isMigrating bool
+	silence     time.Duration
+	// The round trips are those of sendWindow.
+	roundTrip, peakRoundTrip, pendingRoundTrip, baseRoundTrip time.Duration
+	windowSize                                                int64
+	queueSizes                                                laneSizes
+	peerDirectoryVersion                                      uint64
 }
 
 func (s *session) getState(now clock.Time) sessionState {
@@ -193,6 +194,7 @@ func (s *session) getState(now clock.Time) sessionState {
 	state := sessionState{
 		newest: s.newest, isMigrating: s.reading != s.newest || s.writing != s.newest, silence: s.getSilence(now),
 		roundTrip: s.window.roundTrip, windowSize: s.window.size, peerDirectoryVersion: s.peerDirectoryVersion,
+		peakRoundTrip: s.window.getPeakRoundTrip(now), pendingRoundTrip: s.window.getPendingRoundTrip(s.silenceStart, now), baseRoundTrip: s.window.baseRoundTrip,
 	}
 	for lane := range s.outbound {
 		state.queueSizes[lane] = s.outbound[lane].queuedCost

@@ -37,6 +37,8 @@ const (
 	probeSpacing = 2 << 10
 	// probeInterval keeps the measured round trip of a quiet link current.
 	probeInterval = 4 * time.Second
+	// requestedProbeInterval replaces it while the round trip may decide about the path.
+	requestedProbeInterval = 500 * time.Millisecond
 
 	// A longer path looks like a queue. A window that has seen delay for this long, or for this many
 	// round trips if that is longer, drains to measure the empty path again.
@@ -107,6 +109,7 @@ type sendWindow struct {
 	probes                 []probe
 	ackedProbeCount        int64
 	lastProbeAt, lastAckAt clock.Time
+	isProbeDue             bool
 
 	// baseTransit is the one-way delay of an empty path plus the offset between the two clocks.
 	// One-way delay keeps a backlog in the other direction from shrinking this window.
@@ -114,6 +117,9 @@ type sendWindow struct {
 	baseRoundTrip time.Duration
 	roundTrip     time.Duration
 	baselineAt    clock.Time
+	// peakRoundTrip is the longest of the samples since peakAt.
+	peakRoundTrip time.Duration
+	peakAt        clock.Time
 	// isDraining makes all windowed lanes share one laneReserve, and gives LaneEvents another, until a probe gives a new baseline.
 	isDraining bool
 }
@@ -180,9 +186,15 @@ func (w *sendWindow) recordSent(lane Lane, size int64) {
 	}
 }
 
+// requestProbe ends the next write with a probe, and reports false instead if the last one is recent.
+func (w *sendWindow) requestProbe(now clock.Time) bool {
+	w.isProbeDue = now.Sub(w.lastProbeAt) >= requestedProbeInterval
+	return w.isProbeDue
+}
+
 // endBatch returns the number of the probe that must end the write, or 0 if none is due.
 func (w *sendWindow) endBatch(now clock.Time) int64 {
-	if w.unprobedSize < probeSpacing && now.Sub(w.lastProbeAt) < probeInterval {
+	if w.unprobedSize < probeSpacing && now.Sub(w.lastProbeAt) < probeInterval && !w.isProbeDue {
 		return 0
 	}
 	flightSize := w.getFlightSize()
@@ -195,7 +207,7 @@ func (w *sendWindow) endBatch(now clock.Time) int64 {
 		exceedsInitialWindow: (w.size > w.getShare(initialWindowSize) || w.keyWindowUntil != 0) && w.getWindowedFlightSize() > w.getShare(initialWindowSize)+laneReserve,
 	})
 	w.probes[len(w.probes)-1].sendDuration = now.Sub(w.probes[0].sentAt)
-	w.unprobedSize, w.lastProbeAt = 0, now
+	w.unprobedSize, w.lastProbeAt, w.isProbeDue = 0, now, false
 	return w.ackedProbeCount + int64(len(w.probes))
 }
 
@@ -212,6 +224,9 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 	}
 	w.baseTransit, w.baseRoundTrip = min(w.baseTransit, transit), min(w.baseRoundTrip, roundTrip)
 	w.probes, w.ackedProbeCount, w.acked, w.lastAckAt, w.roundTrip = w.probes[index+1:], number, acked.sent, now, roundTrip
+	if roundTrip >= w.peakRoundTrip || now.Sub(w.peakAt) >= requestedProbeInterval {
+		w.peakRoundTrip, w.peakAt = roundTrip, now
+	}
 
 	// A queue on the return path releases acknowledgements together, faster than their bytes were sent.
 	share, queueDelay := float64(roundTrip)/float64(max(roundTrip, acked.sendDuration)), min(transit-w.baseTransit, roundTrip)
@@ -265,6 +280,22 @@ func (w *sendWindow) checkProgress(since, now clock.Time) error {
 		return fmt.Errorf("%w: %d bytes are in flight, the oldest for %v", errCongested, w.getFlightSize(), delay.Round(time.Millisecond))
 	}
 	return nil
+}
+
+// getPeakRoundTrip is the last round trip, or a longer one just before it: a queue on the return path releases acknowledgements together.
+func (w *sendWindow) getPeakRoundTrip(now clock.Time) time.Duration {
+	if now.Sub(w.peakAt) < requestedProbeInterval {
+		return w.peakRoundTrip
+	}
+	return w.roundTrip
+}
+
+// getPendingRoundTrip is getPeakRoundTrip, or the wait of an unanswered probe if that is longer. Time before since is ignored.
+func (w *sendWindow) getPendingRoundTrip(since, now clock.Time) time.Duration {
+	if len(w.probes) == 0 {
+		return w.getPeakRoundTrip(now)
+	}
+	return max(w.getPeakRoundTrip(now), now.Sub(max(w.probes[0].sentAt, since)))
 }
 
 func (w *sendWindow) getFlightSize() int64 { return w.sent.computeTotal() - w.acked.computeTotal() }

@@ -707,6 +707,8 @@ type LinkControl struct {
 	NeedsRelayRefusals bool `protobuf:"varint,5,opt,name=needs_relay_refusals,json=needsRelayRefusals,proto3" json:"needs_relay_refusals,omitempty"`
 	// The queried servers to which the writer has no direct path with a round trip under 1 s. An offer may still follow.
 	RelayRefusals []string `protobuf:"bytes,6,rep,name=relay_refusals,json=relayRefusals,proto3" json:"relay_refusals,omitempty"`
+	// The servers with which the writer has a slow link. The reader offers those with which it has a link already, and dials none.
+	SlowLinkQueries []string `protobuf:"bytes,460,rep,name=slow_link_queries,json=slowLinkQueries,proto3" json:"slow_link_queries,omitempty"`
 	// Another instance of the reader's server is about to replace this link.
 	PendingInstanceChange *LinkInstanceChange  `protobuf:"bytes,10,opt,name=pending_instance_change,json=pendingInstanceChange,proto3" json:"pending_instance_change,omitempty"`
 	InstanceVerdict       *LinkInstanceVerdict `protobuf:"bytes,11,opt,name=instance_verdict,json=instanceVerdict,proto3" json:"instance_verdict,omitempty"`
@@ -782,6 +784,13 @@ func (x *LinkControl) GetNeedsRelayRefusals() bool {
 func (x *LinkControl) GetRelayRefusals() []string {
 	if x != nil {
 		return x.RelayRefusals
+	}
+	return nil
+}
+
+func (x *LinkControl) GetSlowLinkQueries() []string {
+	if x != nil {
+		return x.SlowLinkQueries
 	}
 	return nil
 }
@@ -979,14 +988,15 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\fis_migration\x18\x04 \x01(\bR\visMigration\"C\n" +
 	"\rLinkDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"\xce\x03\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xfb\x03\n" +
 	"\vLinkControl\x128\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x1a.rollcall.v1.LinkDirectoryR\tdirectory\x12#\n" +
 	"\rrelay_queries\x18\x02 \x03(\tR\frelayQueries\x12>\n" +
 	"\frelay_offers\x18\x03 \x03(\v2\x1b.rollcall.v1.LinkRelayOfferR\vrelayOffers\x12!\n" +
 	"\fclose_reason\x18\x04 \x01(\tR\vcloseReason\x120\n" +
 	"\x14needs_relay_refusals\x18\x05 \x01(\bR\x12needsRelayRefusals\x12%\n" +
-	"\x0erelay_refusals\x18\x06 \x03(\tR\rrelayRefusals\x12W\n" +
+	"\x0erelay_refusals\x18\x06 \x03(\tR\rrelayRefusals\x12+\n" +
+	"\x11slow_link_queries\x18\xcc\x03 \x03(\tR\x0fslowLinkQueries\x12W\n" +
 	"\x17pending_instance_change\x18\n" +
 	" \x01(\v2\x1f.rollcall.v1.LinkInstanceChangeR\x15pendingInstanceChange\x12K\n" +
 	"\x10instance_verdict\x18\v \x01(\v2 .rollcall.v1.LinkInstanceVerdictR\x0finstanceVerdict\"\x7f\n" +
