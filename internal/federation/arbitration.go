@@ -77,11 +77,14 @@ func (n *Network) computeVerdict(p *peer, c *connection) *pb.LinkVerdict {
 		now := n.options.Clock.Now()
 		state := current.getState(now)
 		isKnownToPeer := hello.LinkNumber == p.lastLinkNumber
-		hasRetiredKey := state.newest.authenticate(n.options.Directory.Get(), n.options.ServerName) != nil
+		isImprovement := p.choice.shouldLeaveRelay(state, c, now) ||
+			state.newest.authenticate(n.options.Directory.Get(), n.options.ServerName) != nil
 		switch {
 		case isKnownToPeer && !hello.IsLinkOpen, state.silence >= suspectSilence:
 			// The open link is dead.
-		case state.isMigrating, !hasRetiredKey && !p.choice.acceptPath(state, c, now):
+		case p.choice.leaveSlowPath(state, c, now):
+			// A migration would wait for what the slow path has queued.
+		case !isImprovement, state.isMigrating:
 			return nil
 		case isKnownToPeer:
 			return &pb.LinkVerdict{LinkNumber: p.lastLinkNumber, IsMigration: true}

@@ -34,8 +34,8 @@ type connection struct {
 	echo              clock.Echo
 	localKey, peerKey ed25519.PublicKey
 	peerHello         *pb.LinkHello
-	// roundTrip is the shortest step of the handshake.
-	roundTrip time.Duration
+	// roundTrip is the shortest step of the handshake. transferDelay is how much longer TLS took, which only a dialer can tell.
+	roundTrip, transferDelay time.Duration
 	// relayName is empty on a direct path.
 	relayName string
 	// peerDirectoryVersion is the newest version that the peer is known to have or to have been sent.

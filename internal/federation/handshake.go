@@ -145,7 +145,8 @@ func (n *Network) runDialerHandshake(c *connection, hello *pb.LinkHello) error {
 	if err := n.readHello(c, maxControlSize); err != nil {
 		return err
 	}
-	c.roundTrip = min(c.roundTrip, n.options.Clock.Now().Sub(startedAt))
+	c.transferDelay = max(c.roundTrip-n.options.Clock.Now().Sub(startedAt), 0)
+	c.roundTrip -= c.transferDelay
 	answer := c.peerHello
 	if answer.ServerName != hello.PeerName {
 		return fmt.Errorf("the address belongs to server %q, expected %q", answer.ServerName, hello.PeerName)

@@ -169,7 +169,7 @@ func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) erro
 		}
 		offer := target.search.offers[sender.name]
 		offer.expiresAt = now.Add(relayQueryLifetime)
-		offer.roundTrip = sender.session.getState(now).pendingRoundTrip + time.Duration(received.RoundTripUs)*time.Microsecond
+		offer.roundTrip = sender.session.getState(now).offeredRoundTrip + time.Duration(received.RoundTripUs)*time.Microsecond
 		target.search.offers[sender.name] = offer
 	}
 	return nil
@@ -196,7 +196,7 @@ func (n *Network) answerRelayQueries(source *peer, now clock.Time) {
 		if state.newest.relayName != "" || state.silence > maxSilence {
 			return false
 		}
-		offers = append(offers, &pb.LinkRelayOffer{ServerName: target.name, RoundTripUs: uint32(state.pendingRoundTrip.Microseconds())})
+		offers = append(offers, &pb.LinkRelayOffer{ServerName: target.name, RoundTripUs: uint32(state.offeredRoundTrip.Microseconds())})
 		return true
 	})
 	var refusals []string

@@ -181,7 +181,8 @@ type sessionState struct {
 	newest      *connection
 	isMigrating bool
 	silence     time.Duration
-	// The round trips are those of sendWindow.
+	// offeredRoundTrip is the worst of the recent ones. The others are those of sendWindow.
+	offeredRoundTrip                                          time.Duration
 	roundTrip, peakRoundTrip, pendingRoundTrip, baseRoundTrip time.Duration
 	windowSize                                                int64
 	queueSizes                                                laneSizes
@@ -196,6 +197,7 @@ func (s *session) getState(now clock.Time) sessionState {
 		roundTrip: s.window.roundTrip, windowSize: s.window.size, peerDirectoryVersion: s.peerDirectoryVersion,
 		peakRoundTrip: s.window.getPeakRoundTrip(now), pendingRoundTrip: s.window.getPendingRoundTrip(s.silenceStart, now), baseRoundTrip: s.window.baseRoundTrip,
 	}
+	state.offeredRoundTrip = max(state.pendingRoundTrip, s.window.longPeak.getValue(now))
 	for lane := range s.outbound {
 		state.queueSizes[lane] = s.outbound[lane].queuedCost
 	}

@@ -6,13 +6,17 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
-// A link leaves a slow path for a much faster one. Only the arbiter measures, dials and decides, so both ends agree. The round trip
+// A link leaves a slow path for a prompt and much faster one. Only the arbiter measures, dials and decides, so both ends agree. The round trip
 // includes queues, so a thin path is slow under load. See journal/decisions/failures/slow-paths.md. Everything here needs Network.mutex.
 
 const (
 	// promptRoundTrip is that of connected servers. A direct path below it replaces a relay. The gap to slowRoundTrip is hysteresis.
 	promptRoundTrip = time.Second
 	slowRoundTrip   = 1250 * time.Millisecond
+	// longPeakLifetime is how long a delay keeps a link from being half of a faster path. A thin one would be slow with more load.
+	longPeakLifetime = 20 * time.Second
+	// maxTransferDelay is what the 3 KB more of a TLS handshake take at 120 kbit/s.
+	maxTransferDelay = 200 * time.Millisecond
 	// maxKeyLinkRoundTrip, without queues of the link's own, leaves the keys to the main link, which can take a relay.
 	maxKeyLinkRoundTrip = 2 * time.Second
 
@@ -25,6 +29,25 @@ const (
 	// alternativeDialInterval spaces the dials for a link that works, since their handshakes may cross its bottleneck.
 	alternativeDialInterval = 5 * time.Second
 )
+
+// roundTripPeak is the longest sample, until that expires.
+type roundTripPeak struct {
+	value     time.Duration
+	expiresAt clock.Time
+}
+
+func (p *roundTripPeak) addSample(roundTrip, lifetime time.Duration, now clock.Time) {
+	if roundTrip >= p.getValue(now) {
+		*p = roundTripPeak{roundTrip, now.Add(lifetime)}
+	}
+}
+
+func (p *roundTripPeak) getValue(now clock.Time) time.Duration {
+	if now >= p.expiresAt {
+		return 0
+	}
+	return p.value
+}
 
 // pathChoice is the state of the choice between working paths to one peer.
 type pathChoice struct {
@@ -48,21 +71,19 @@ func (c *pathChoice) hasHeld(duration time.Duration, now clock.Time) bool {
 }
 
 // shouldLeave reports whether a link in state should move to a path with roundTrip. It relies only on answered probes: a path that
-// has failed cannot carry a migration.
+// has failed must begin no hold.
 func (c *pathChoice) shouldLeave(state sessionState, roundTrip time.Duration, now clock.Time) bool {
-	return state.peakRoundTrip >= slowRoundTrip && isMuchFaster(roundTrip, state.peakRoundTrip) && c.hasHeld(c.holdDuration/pathHoldDivisor, now)
+	return state.peakRoundTrip >= slowRoundTrip && roundTrip < promptRoundTrip && isMuchFaster(roundTrip, state.peakRoundTrip) && c.hasHeld(c.holdDuration/pathHoldDivisor, now)
 }
 
-// acceptPath reports whether the working link in state moves to candidate, and starts a hold if that is for its slowness.
-func (c *pathChoice) acceptPath(state sessionState, candidate *connection, now clock.Time) bool {
+// leaveSlowPath reports whether candidate replaces the link in state for being slow, and then starts a hold.
+func (c *pathChoice) leaveSlowPath(state sessionState, candidate *connection, now clock.Time) bool {
 	if now < c.nextRelayedDialAt && candidate.relayName != "" {
 		state.peakRoundTrip = max(state.peakRoundTrip, c.roundTripAtDial)
 	}
 	switch {
-	case candidate.relayName == state.newest.relayName:
+	case candidate.relayName == state.newest.relayName || candidate.transferDelay >= maxTransferDelay || !c.shouldLeave(state, candidate.roundTrip, now):
 		return false
-	case !c.shouldLeave(state, candidate.roundTrip, now):
-		return candidate.relayName == "" && candidate.roundTrip < max(promptRoundTrip, state.peakRoundTrip) && c.hasHeld(c.holdDuration, now)
 	case c.hasHeld(c.holdDuration+maxPathHold, now):
 		c.holdDuration = minPathHold
 	default:
@@ -70,6 +91,12 @@ func (c *pathChoice) acceptPath(state sessionState, candidate *connection, now c
 	}
 	c.movedAt = now
 	return true
+}
+
+// shouldLeaveRelay reports whether the link in state has a relay, and migrates to the direct connection candidate.
+func (c *pathChoice) shouldLeaveRelay(state sessionState, candidate *connection, now clock.Time) bool {
+	return state.newest.relayName != "" && candidate.relayName == "" &&
+		candidate.roundTrip < max(promptRoundTrip, state.peakRoundTrip) && c.hasHeld(c.holdDuration, now)
 }
 
 // updateSlowness reports whether this server seeks a faster path to p. It then keeps the link's round trip current.

@@ -63,7 +63,7 @@ func TestLinkLeavesAThinPathAndReturnsEverMoreRarely(t *testing.T) {
 				if count := countPathChanges(a, b, 10*time.Minute, f.servers[:senderCount]...); count != 5 {
 					t.Errorf("the path changed %d times, expected 5", count)
 				}
-				expectUpCount(t, a, b, 1)
+				expectUpCount(t, a, b, 4)
 				f.GetHost("s02").PowerOff()
 				waitForPath(t, a, b, direct, limits.ConvergenceTimeout)
 			})
@@ -96,6 +96,18 @@ func TestKeysLeaveALongPathToTheMainLink(t *testing.T) {
 			if count := dialer.openCount.Load(); count != step.expectedCount {
 				t.Errorf("%d key links are open at a round trip of %v, expected %d", count, step.roundTrip, step.expectedCount)
 			}
+		}
+	})
+}
+
+// The second hop is idle, so only the handshake shows its rate.
+func TestSlowLinkTakesNoRelayThatIsAsThin(t *testing.T) {
+	runTriangle(t, func(t *testing.T, f *testFederation, a, b *testServer) {
+		for _, other := range []string{a.name, "s02"} {
+			f.SetConditions(other, b.name, memnet.Conditions{Latency: roundTrip / 2, BytesPerSecond: 8000})
+		}
+		if count := countPathChanges(a, b, 3*time.Minute, a, b); count != 0 {
+			t.Errorf("the path changed %d times, expected none", count)
 		}
 	})
 }

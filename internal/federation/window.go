@@ -117,9 +117,8 @@ type sendWindow struct {
 	baseRoundTrip time.Duration
 	roundTrip     time.Duration
 	baselineAt    clock.Time
-	// peakRoundTrip is the longest of the samples since peakAt.
-	peakRoundTrip time.Duration
-	peakAt        clock.Time
+	// shortPeak and longPeak last for requestedProbeInterval and longPeakLifetime.
+	shortPeak, longPeak roundTripPeak
 	// isDraining makes all windowed lanes share one laneReserve, and gives LaneEvents another, until a probe gives a new baseline.
 	isDraining bool
 }
@@ -224,9 +223,8 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 	}
 	w.baseTransit, w.baseRoundTrip = min(w.baseTransit, transit), min(w.baseRoundTrip, roundTrip)
 	w.probes, w.ackedProbeCount, w.acked, w.lastAckAt, w.roundTrip = w.probes[index+1:], number, acked.sent, now, roundTrip
-	if roundTrip >= w.peakRoundTrip || now.Sub(w.peakAt) >= requestedProbeInterval {
-		w.peakRoundTrip, w.peakAt = roundTrip, now
-	}
+	w.shortPeak.addSample(roundTrip, requestedProbeInterval, now)
+	w.longPeak.addSample(roundTrip, longPeakLifetime, now)
 
 	// A queue on the return path releases acknowledgements together, faster than their bytes were sent.
 	share, queueDelay := float64(roundTrip)/float64(max(roundTrip, acked.sendDuration)), min(transit-w.baseTransit, roundTrip)
@@ -284,10 +282,7 @@ func (w *sendWindow) checkProgress(since, now clock.Time) error {
 
 // getPeakRoundTrip is the last round trip, or a longer one just before it: a queue on the return path releases acknowledgements together.
 func (w *sendWindow) getPeakRoundTrip(now clock.Time) time.Duration {
-	if now.Sub(w.peakAt) < requestedProbeInterval {
-		return w.peakRoundTrip
-	}
-	return w.roundTrip
+	return max(w.roundTrip, w.shortPeak.getValue(now))
 }
 
 // getPendingRoundTrip is getPeakRoundTrip, or the wait of an unanswered probe if that is longer. Time before since is ignored.

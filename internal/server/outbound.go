@@ -28,7 +28,7 @@ func (s *server) dialPeer(ctx context.Context, network, address string) (net.Con
 
 // dialThroughVoter draws the voter, so that the repeated dials of a peer try each.
 func (s *server) dialThroughVoter(ctx context.Context, address string) (net.Conn, error) {
-	voters := s.selectOtherNodes(func(listed *pb.NodeStatus) bool { return isVoting(listed) && listed.IsReachable })
+	voters := s.selectOtherNodes(func(listed *pb.NodeStatus) bool { return isVoting(listed) && isHealthy(listed) })
 	current := s.Directory.Get()
 	for _, peer := range current.ListServers() {
 		addresses, _ := federation.ListAddresses(current, s.Config.Federation.AddressOverrides, peer.Name) // A revoked server has none.
@@ -36,7 +36,7 @@ func (s *server) dialThroughVoter(ctx context.Context, address string) (net.Conn
 			return s.nodes.links.DialOutbound(ctx, voters[rand.IntN(len(voters))], fmt.Sprintf(outboundTargetFormat, peer.Name, index))
 		}
 	}
-	return nil, errors.New("no other voter is reachable, or the directory lacks the address")
+	return nil, errors.New("no other voter is healthy, or the directory lacks the address")
 }
 
 // dialOutboundTarget opens the socket for another node's dialThroughVoter.

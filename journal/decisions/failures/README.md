@@ -7,6 +7,7 @@
 | [lost-leaves](lost-leaves.md) | Which memberships go on when a disk may have lost their leaves |
 | [disk-failure](disk-failure.md) | A failed write is a crash of the engine |
 | [relay-search](relay-search.md) | Finding a relay without a dial storm |
+| [slow-paths](slow-paths.md) | A link leaves a slow path for a prompt and much faster one |
 | [link-priority](link-priority.md) | Events ahead of keys on one connection |
 | [sdk-reconnection](sdk-reconnection.md) | Reconnecting without losing the lease |
 | [resume-storm](resume-storm.md) | 18,000 devices return at once |
