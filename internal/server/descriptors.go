@@ -34,7 +34,7 @@ func limitConnections(listener *tcp.Listener, serverCount int) (connectionCount 
 }
 
 // countNodes returns the number of nodes to which this server's devices can connect.
-func (s *server) countNodes() int {
+func (s gatewayNodes) countNodes() int {
 	if s.nodes == nil {
 		return 1
 	}

@@ -163,7 +163,10 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 		s.nodes.deviceNodes.Serve(ctx, s.getDeviceNodeOptions(s.nodes.links), local, s.health.authenticator.GetAccountOwners)
 		return nil
 	})
-	group.Go(func() error { s.nodes.links.ServeOutbound(ctx, s.dialOutboundTarget, maxPeerSilence); return nil })
+	group.Go(func() error {
+		s.nodes.links.ServeOutbound(ctx, peerDialer{s}.dialOutboundTarget, maxPeerSilence)
+		return nil
+	})
 	group.Go(func() error { s.probeCore(ctx); return nil })
 	group.Go(func() error { s.watchSigningKey(ctx); return nil })
 	return group.Wait()

@@ -16,8 +16,11 @@ import (
 // outboundTargetFormat names a server and an index of its addresses, since each node has its own address_overrides.
 const outboundTargetFormat = "%s %d"
 
+// peerDialer opens the sockets to other servers.
+type peerDialer struct{ *server }
+
 // dialPeer is the Dial of a run. A leader that does not reach address dials it through another voter (P8).
-func (s *server) dialPeer(ctx context.Context, network, address string) (net.Conn, error) {
+func (s peerDialer) dialPeer(ctx context.Context, network, address string) (net.Conn, error) {
 	if s.nodes == nil {
 		return s.Dial(ctx, network, address)
 	}
@@ -27,7 +30,7 @@ func (s *server) dialPeer(ctx context.Context, network, address string) (net.Con
 }
 
 // dialThroughVoter draws the voter, so that the repeated dials of a peer try each.
-func (s *server) dialThroughVoter(ctx context.Context, address string) (net.Conn, error) {
+func (s peerDialer) dialThroughVoter(ctx context.Context, address string) (net.Conn, error) {
 	voters := s.selectOtherNodes(func(listed *pb.NodeStatus) bool { return isVoting(listed) && isHealthy(listed) })
 	current := s.Directory.Get()
 	for _, peer := range current.ListServers() {
@@ -40,7 +43,7 @@ func (s *server) dialThroughVoter(ctx context.Context, address string) (net.Conn
 }
 
 // dialOutboundTarget opens the socket for another node's dialThroughVoter.
-func (s *server) dialOutboundTarget(ctx context.Context, target string) (net.Conn, error) {
+func (s peerDialer) dialOutboundTarget(ctx context.Context, target string) (net.Conn, error) {
 	var name string
 	var index uint
 	if _, err := fmt.Sscanf(target, outboundTargetFormat, &name, &index); err != nil {

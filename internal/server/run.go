@@ -285,7 +285,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		GetSigningKeys:      s.listSigningKeys,
 		Directory:           s.Directory,
 		Clock:               s.Clock,
-		Dial:                s.dialPeer,
+		Dial:                peerDialer{s}.dialPeer,
 		TakeSocket:          s.takeSocket,
 		AddressOverrides:    s.Config.Federation.AddressOverrides,
 		Handler:             r,

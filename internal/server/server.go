@@ -231,7 +231,7 @@ func (s *server) serve(ctx context.Context) error {
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
 		limit := limitConnections(sockets, len(s.Directory.ListActive()))
-		s.edge.SetConnectionLimit(limit, s.countNodes)
+		s.edge.SetConnectionLimit(limit, gatewayNodes{s}.countNodes)
 		if s.gateway.SetConnectionLimit(limit); s.nodes != nil {
 			s.nodes.steering.connectionLimit = limit
 			sockets.RefuseExcess()
