@@ -12,6 +12,8 @@ Names with a hash were rejected: each upgrade would reload each waiting page. Lo
 
 **Cost.** The first load grows from 132 to 140 kB compressed.
 
-**Not done.** Behind a balancer that picks a node for each request, `index.html` and `call.js` can still come from different releases. That was not tried.
+**Mixed nodes.** A balancer can take the page's files from nodes of different releases. By reading, this release's script failed on the HTML of 0.4, which lacks one link. It now runs on that.
 
-**Test.** `web/test/browser/hall-livekit.test.ts`.
+**Still open.** By reading, the script of 0.4 does not start if an upgraded node answers its request for `call-chunk.js`. Only serving that release's chunk could fix it. A reload helps, as does the end of the upgrade.
+
+**Tests.** `web/test/browser/hall-livekit.test.ts` and `web/test/pages/reload.test.ts`.

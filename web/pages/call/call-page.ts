@@ -215,9 +215,9 @@ function bindControls(context: PageContext): void {
 
 function bindHomeLinks({ link, client }: PageContext): void {
   const homeLink = { ...link, roomId: "" };
-  for (const id of ["show-home", "return-home"]) {
-    setVisible(id, !link.guestSecret);
-    const anchor = getElement(id, HTMLAnchorElement);
+  // In a rolling upgrade, the HTML can come from a node of release 0.4, which lacks the second link.
+  for (const anchor of document.querySelectorAll<HTMLAnchorElement>("#show-home, #return-home")) {
+    setVisible(anchor.id, !link.guestSecret);
     anchor.href = formatCallLink(homeLink);
     anchor.onclick = (event) => {
       if (event.ctrlKey || event.metaKey || event.shiftKey) return;

@@ -14,6 +14,21 @@ import { waitUntil } from "../support/wait.js";
 const { cluster, createRoom } = await startPageSuite();
 const userId = "@bob:server1.test";
 
+test("a reload returns to the call if the HTML comes from a node of release 0.4", async (context) => {
+  const page = await (await createRoom(context)).addMember(1, "bob");
+  await page.route(
+    ({ pathname }) => pathname === "/",
+    async (route) => {
+      const response = await route.fetch();
+      const body = await response.text();
+      const link = /<a id="return-home".*?<\/a>/.exec(body)?.[0] ?? assert.fail("the link is missing");
+      await route.fulfill({ response, body: body.replace(link, "") });
+    },
+  );
+  await page.reload();
+  await page.getByRole("button", { name: "Hang up" }).waitFor();
+});
+
 const decisions = {
   "the removal of the device": async ({ service, roomId }: TestRoom) => {
     const { entries } = await service.getRoster({ roomId });
