@@ -43,10 +43,10 @@ One run for each cell, on three shared cores. The time is from the end of the di
 | Build | Policer, 2,300 | Policer, 3,500 | Queue, 3,500 |
 | --- | --- | --- | --- |
 | Before | Not within 115 s | Relapsed; about 50 s | Not within 60 s |
-| Dials 3.5 s apart after any contact, resets, and a fixed floor of a quarter | About 50 s | 30 s | Not within 60 s |
+| Dials 3.5 s apart after any contact, resets, and a fixed floor of a quarter | Not within 50 s; a tenth of the drops | 30 s | Not within 60 s |
 | The backoff by late packets, resets and the lower floor | | 48 s | Not within 60 s; 62 s with a fixed floor of a quarter |
-| Also overdue acknowledgements | About 40 s | 32 s, with a third of the drops | 32 s |
-| **Also the background loss, and long waits from the third late packet instead of the second** | | 35 s | 36 s |
+| Also overdue acknowledgements | Not within 35 s; a tenth of the drops | 32 s, with a third of the drops | 32 s |
+| **Also the background loss, and long waits from the third late packet instead of the second** | Not within 65 s; a tenth of the drops | 35 s | 36 s |
 
 | Not kept | Result |
 | --- | --- |
@@ -56,6 +56,17 @@ One run for each cell, on three shared cores. The time is from the end of the di
 | The lower floor alone; the slower dials alone | Neither ended the collapse at 2,300 |
 
 **Wrong guess.** I first modelled only a policer. The run on separate machines had few retransmissions, and its API dials of 1 s timed out, which fits a queue.
+
+A restart of 1,500 devices under a policer passed before and after at 8,000 packets a second. At 5,000 it had 23 violations before and 61 after. Those are single runs whose generators lagged by 3 to 8 s, with the first variant of the background loss.
+
+## What stays open
+
+- At 1.8 times the quiet load, the rejoins and their keys take over a minute. A dial that waits for the budget is still replaced after 5.5 s, for about 7 packets each time.
+- A shortage below the quiet load still expires most leases, since TCP's backoff holds the keep-alives.
+- The simulated [sudden limit](../../../test/known-issues/sudden-packet-limit) and [loss of a node](../../../test/known-issues/node-loss-under-a-packet-limit) still fail. Their nodes need 170 to 200 of the 230 packets a second without any heartbeat.
+  With heartbeats off, or with no dial for a late one, the sudden limit collapsed later in most runs, and the loss of a node in all.
+- A [flood of joiners](../../../test/known-issues/flood-of-joiners-mutes-members) mutes members before most joiners have had a late packet.
+- The simulation limits only a host's outbound packets and has no queue. It recovers from a dip with and without these changes, so only unit tests guard them.
 
 ## Rosters during the shortage
 

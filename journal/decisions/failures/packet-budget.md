@@ -1,4 +1,4 @@
-Superseded in part by [return-of-a-large-server](../speed/return-of-a-large-server.md), for restarts and outages, and by [packet-budget-causes](../speed/packet-budget-causes.md): the start, the loss estimate and the answer to a backlog of the core.
+Superseded in part by [return-of-a-large-server](../speed/return-of-a-large-server.md), for restarts and outages, and by [packet-budget-causes](../speed/packet-budget-causes.md): the start, the loss estimate and the answer to a backlog of the core. [congestion-backoff](congestion-backoff.md) changes the loss estimate and the floor.
 
 # One packet budget under feedback
 
