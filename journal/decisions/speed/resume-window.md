@@ -58,8 +58,33 @@ These are CPU-seconds of 25 starts of 600 shared rooms with six members each, in
 | The event loop: finalisations | 1.36, 1.63 | 1.00, 1.05 |
 | The readers | 2.00, 2.07 | 2.31, 2.41 |
 
+## The third run
+
+Seed 30107, at 20a22785, had **47,240 violations**: 45,499 of P5 and 1,741 of P3, nearly all 10 to 15 s after the start. Its machines lacked AVX-512, and one follower lost a third of its CPU time to its host.
+It was also the first with prepared rooms at a start and with the [congestion backoff](../failures/congestion-backoff.md). One run cannot separate these differences.
+
+| Phase ends | Seconds | Observed |
+| --- | --- | --- |
+| The catch-up | 3.8 | 15,674 devices were still absent |
+| The leader's edge has its rosters | 5.4 | 0.7 s to finalise and commit, and 1.0 to apply |
+| The followers have the batch | 7.1 | 2.6 s after the leader's edge, all within 0.15 s. It had been 0.6 s |
+| They have applied it | 8.0 to 9.3 | 0.4 CPU-seconds on one of them, beside the handshakes |
+| Half of the resumes; the last | 10.5; 14.4 | The packet budgets had fallen to between 11,000 and 23,000 a second |
+
+The leader's CPU does not explain the transfer. It spent 1.4 CPU-seconds on encoding, copying and sending, and was up to a third idle. But it retransmitted 4% of its segments in two of those seconds.
+In the run before, the leader's heavy loss began only after the transfer. We infer that the leader's own snapshots and keys caused a loss that slowed the four streams. Their congestion windows were not recorded.
+
+**Not fixed.** A follower answers nobody until it has all rosters. These designs are untried, the largest expected gain first.
+
+1. Send the rosters during the catch-up, unconfirmed, so that the first batch has only changes. The digests of a failover already omit the rooms that an edge has.
+2. Let the leader's edge apply its first batch once the followers' copies are written, after at most 1 s. That delays its own devices and the next commit.
+3. Share the encoded rooms among the streams' queues. That saves at most 0.7 CPU-seconds.
+
+**No test.** The simulation slows a whole path between two nodes, not one stream. At 6,000 to 16,000 bytes a second or with a window of 256 bytes, the leaders kept changing, so such a test failed for another reason. With 512 bytes it passed.
+Those runs also show that nodes on so thin a path can stay unavailable for over a minute after a restart.
+
 ## Not built
 
-- **Rosters that reach the followers before the catch-up ends.** In the run without a violation, the first batch and its writes took about 3 s after readiness. That, or serving room by room, stands between this and the target of 5 s.
+- **Rosters that reach the followers before the catch-up ends.** In seed 20108, the first batch and its writes took about 3 s after readiness. That, or serving room by room, stands between this and the target of 5 s.
 - **One deadline for a start beside a [distant mirror](../../../test/known-issues/distant-mirror-delays-a-start).** In seed 10613 the mirrors' wait ended 8.6 s after the heal, and the first roster came 2 s after the catch-up. A clamp must thus shorten the wait
   for a mirror that may have a join's only copy. Only a path's round trip can justify that, and a dial's duration also includes a slow host's own delay.
