@@ -56,16 +56,18 @@ func hasEvent(connection net.Conn, event int16) (isSet bool) {
 
 // ReadCounters returns zeros for a closed connection.
 func (c *Conn) ReadCounters() (counters Counters) {
-	controlSocket(c, func(descriptor uintptr) {
-		info := readTCPInfo(descriptor)
-		counters = Counters{SegmentCount: int(info.Data_segs_out), RetransmissionCount: int(info.Total_retrans), SegmentSize: int(info.Snd_mss)}
-		counters.Silence = time.Duration(min(info.Last_data_recv, info.Last_ack_recv)) * time.Millisecond
-		counters.MinRoundTrip = time.Duration(info.Min_rtt) * time.Microsecond
-		if info.Unacked > 0 {
-			counters.AcknowledgementWait = time.Duration(max(info.Last_data_sent, info.Last_ack_recv)) * time.Millisecond
-		}
-		counters.IsRefusedLocally = info.Notsent_bytes > 0 && info.Unacked == 0 && info.Snd_wnd >= min(info.Snd_mss, info.Notsent_bytes)
-	})
+	controlSocket(c, func(descriptor uintptr) { counters = convertTCPInfo(readTCPInfo(descriptor)) })
+	return counters
+}
+
+func convertTCPInfo(info unix.TCPInfo) Counters {
+	counters := Counters{SegmentCount: int(info.Data_segs_out), RetransmissionCount: int(info.Total_retrans), SegmentSize: int(info.Snd_mss)}
+	counters.Silence = time.Duration(min(info.Last_data_recv, info.Last_ack_recv)) * time.Millisecond
+	counters.MinRoundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+	if info.Unacked > 0 {
+		counters.AcknowledgementWait = time.Duration(info.Last_data_sent) * time.Millisecond
+	}
+	counters.IsRefusedLocally = info.Notsent_bytes > 0 && info.Unacked == 0 && info.Snd_wnd >= min(info.Snd_mss, info.Notsent_bytes)
 	return counters
 }
 

@@ -59,8 +59,7 @@ type Counters struct {
 	IsRefusedLocally bool
 	// Silence is the time since the last segment from the peer.
 	Silence time.Duration
-	// AcknowledgementWait is zero unless data is in flight. It is then the time since the last transmission or since the last
-	// acknowledgement, whichever is longer.
+	// AcknowledgementWait is zero unless data is in flight. It is then the time since the last transmission.
 	AcknowledgementWait time.Duration
 	MinRoundTrip        time.Duration
 }

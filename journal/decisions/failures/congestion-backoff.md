@@ -26,6 +26,8 @@ A replaced connection is reset, and the listener repeats a SYN-ACK twice instead
 ## The loss estimate
 
 TCP's timeout follows the round trip, so behind a queue nothing is retransmitted within the 0.3 s of a sample. A write that is unacknowledged by then now counts as lost, if the connection's least round trip is at most 80 ms. This was the largest single gain.
+The first version also counted the time since the last acknowledgement, so any fresh write on a connection that had been idle looked overdue, and so did a handshake that had waited for a thread.
+In the next restart on separate machines, four followers lowered their rates with few retransmissions. Only the time since the last transmission counts now.
 
 ## The floor
 
