@@ -49,6 +49,7 @@ One run for each cell, on three shared cores. The time is from the end of the di
 | The backoff by late packets, resets and the lower floor | | 48 s | Not within 60 s; 62 s with a fixed floor of a quarter |
 | Also overdue acknowledgements | Not within 35 s; a tenth of the drops | 32 s, with a third of the drops | 32 s |
 | **Also the background loss, and long waits from the third late packet instead of the second** | Not within 65 s; a tenth of the drops | 35 s | 36 s |
+| The same, counting only old transmissions as overdue | | 35 s | 35 s, and a shorter queue until 47 s |
 
 | Not kept | Result |
 | --- | --- |
