@@ -3,8 +3,12 @@ package server
 import (
 	"cmp"
 	"context"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -30,14 +34,38 @@ func (s *server) openMarker() *marker.Marker {
 	return opened
 }
 
-// outdateMarkerForStandby covers a server of one node with several addresses. The others are those of standbys, which may have
+// outdateMarkerForStandby covers a server of one node with several addresses. Unless all are this machine's, a standby may have
 // served since this machine's last process (O14).
 func outdateMarkerForStandby(s *server) {
 	listed, _ := s.Directory.Get().GetServer(s.Config.ServerName)
-	if s.nodes == nil && len(listed.OtherAddresses) > 0 && s.Marker.GetPosition().Index > 0 {
+	if s.nodes == nil && len(listed.OtherAddresses) > 0 && s.Marker.GetPosition().Index > 0 && !coversAddresses(s.Config.Federation.ListenAddress, listed.ListAddresses()) {
 		s.Logger.Info("the directory lists a standby, which may have served meanwhile, so this start waits for a quorum of mirrors")
 		s.Marker.MarkOutdated()
 	}
+}
+
+// coversAddresses reports whether each of addresses is an IP address of this machine on which listenAddress accepts connections.
+// It resolves no name, since the start may be cut off from DNS.
+func coversAddresses(listenAddress string, addresses []string) bool {
+	listenHost, listenPort, err := net.SplitHostPort(listenAddress)
+	if err != nil || listenHost != "" && !net.ParseIP(listenHost).IsUnspecified() {
+		return false
+	}
+	return !slices.ContainsFunc(addresses, func(address string) bool {
+		parsed, err := netip.ParseAddrPort(address)
+		return err != nil || strconv.Itoa(int(parsed.Port())) != listenPort || !isLocalAddress(parsed)
+	})
+}
+
+// isLocalAddress sends no packet: the route to an address of this machine has that address as its source. A list of the
+// interfaces would need AF_NETLINK, which rollcall.service forbids, and with ip_nonlocal_bind every bind succeeds.
+func isLocalAddress(address netip.AddrPort) bool {
+	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	return socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap() == address.Addr().Unmap()
 }
 
 // describeRestoreWait returns a suffix for the reason why a server is unready. current is nil between runs.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -125,6 +126,23 @@ func TestSiteOfAServerWithAStandbyWaitsForItsMirrors(t *testing.T) {
 		}
 		f.Network.HealAll()
 		f.requireFirstDenialCount(2)
+	})
+}
+
+// P6: both listed addresses reach this machine, so no standby can have served. The second is IPv4-mapped, since a test machine may lack IPv6.
+func TestDualStackServerRestartsDuringACut(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a := f.Servers[serverA]
+		_, port, err := net.SplitHostPort(a.identity.FederationAddress)
+		f.requireNoError(err)
+		a.identity.Config.Federation.ListenAddress = ":" + port
+		f.cluster.Directory, err = f.cluster.Directory.ChangeAddress(f.cluster.DirectoryAuthority, a.Name, net.JoinHostPort("127.0.0.1", port), net.JoinHostPort("::ffff:127.0.0.1", port))
+		f.requireNoError(err)
+		f.cutServer(serverA)
+		a.Crash()
+		f.requireNoError(a.Start())
+		f.requireNoError(a.WaitUntilReady(10 * time.Second))
+		f.join(serverA, "a")
 	})
 }
 

@@ -2,6 +2,7 @@
 
 - [An earlier reinstatement undid a saved suspension](older-reinstatement-undoes-a-suspension.md)
 - [A standby's second start served without saved bans](reused-standby-serves-without-bans.md)
+- [A server with an IPv4 and an IPv6 address could not restart during a cut](dual-stack-server-waits-in-a-cut.md)
 - [A restore returned a revoked link or an ended admission](restore-revives-a-revoked-link.md)
 - [A restart after `accept-loss` waited for the same mirror again](accepted-loss-forgotten.md)
 - [A server with new mirrors served an empty database](empty-restore.md)

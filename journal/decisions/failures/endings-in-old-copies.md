@@ -22,7 +22,7 @@ A process that restarts in a cut has the same inputs whether or not another copy
 | --- | --- |
 | Every start needs a read quorum | Rejected. No cut-off server could restart, and none whose only peer is down. |
 | Trust a marker only after a short downtime | Rejected. The tester's standby served and stopped within seconds. |
-| Distrust it if the directory lists other addresses for a server of one node | Chosen. |
+| Distrust it if the directory lists other addresses for a server of one node | Chosen, [unless all are its own](../../bugs/recovery/dual-stack-server-waits-in-a-cut.md). |
 
 The addresses of a server of several nodes do not show whether one is a standby's, so the guide has its operator delete the data of the site that has stopped.
 
