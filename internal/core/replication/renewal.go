@@ -119,11 +119,17 @@ func (s *skippedRenewals) sendPrevious(m *Machine) {
 // linked one are in its own queues, which the forwarded ones would only lengthen.
 func (m *Machine) listUnreachableOrigins() (names []string) {
 	for _, p := range m.peers {
-		if p.sharedRoomCount > 0 && m.lacksRenewals(p) && (!p.isLinked || p.hasHiddenAbsentEntry || !m.options.IsBehind(p)) {
+		if p.sharedRoomCount > 0 && m.lacksRenewals(p) && (!p.isLinked || p.hasHiddenAbsentEntry || !m.options.IsBehind(p) && !p.hasLateRenewals(m.now)) {
 			names = append(names, p.Name)
 		}
 	}
 	return names
+}
+
+// hasLateRenewals reports whether the renewals of p keep arriving, and are still recent enough to admit entries. They then wait on
+// a thin link. The forwarded ones cost a summary of each room on every other link, which may be as thin.
+func (p *Peer) hasLateRenewals(now clock.Time) bool {
+	return p.heardAt >= p.linkedAt && now.Sub(p.heardAt) <= outageThreshold && now.Sub(p.ConfirmedAt) <= limits.RosterFreshness
 }
 
 // returnRenewal sends a peer the last full renewal that this server got from it. A peer that has restarted learns

@@ -121,3 +121,22 @@ func TestLastingBacklogOfRenewalsVisitsNoRoom(t *testing.T) {
 	countVisits(outageThreshold+tickInterval/2, tickInterval)
 	s.expectCovered("b", false)
 }
+
+func TestRenewalsThatWaitOnAThinLinkAreNotRequestedFromOthers(t *testing.T) {
+	for name, test := range map[string]struct {
+		age, silence time.Duration
+		isRequested  bool
+	}{
+		"late":     {age: 4 * time.Second},
+		"too late": {age: 6 * time.Second, isRequested: true},
+		"silent":   {silence: 3 * time.Second, isRequested: true},
+	} {
+		s := newTranscript(t, "a", "b")
+		s.SetTime(s.now.Add(time.Minute))
+		s.receiveOldRenewal("b", test.age)
+		s.SetTime(s.now.Add(test.silence))
+		if isRequested := len(s.listUnreachableOrigins()) > 0; isRequested != test.isRequested {
+			t.Errorf("%s: isRequested is %t, expected %t", name, isRequested, test.isRequested)
+		}
+	}
+}

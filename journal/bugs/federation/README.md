@@ -27,3 +27,4 @@
 - [Two servers that entered a room together got each other's members after 5.3 s](introduced-request-is-dropped.md)
 - [A backlog of events doubled the queue of a thin link at each drain](events-lengthen-their-own-queue.md)
 - [A slow direct path was preferred to a fast relay](slow-path-ignores-a-relay.md)
+- [A server on thin links asked for forwarded renewals, which filled those links](thin-links-fill-with-forwarded-renewals.md)
