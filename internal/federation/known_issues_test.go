@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -33,6 +34,24 @@ func TestLostProofLetsOnlyOneCopyServe(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if !site.hasStoppedAsDuplicate.Load() && !standby.hasStoppedAsDuplicate.Load() {
 			t.Error("both copies still run 10 s after the site's return")
+		}
+	})
+}
+
+// P5: s02 reaches both ends promptly, but has a link with only one.
+func TestLongPathTakesARelayThatHasNoLinkYet(t *testing.T) {
+	runFederation(t, 3, func(t *testing.T, f *testFederation) {
+		f.servers[2].Require("s00")
+		if *omitsTrigger {
+			f.servers[2].Require("s01")
+		}
+		a, b := f.connectPair()
+		f.SetConditions(a.name, b.name, memnet.Conditions{Latency: 700 * time.Millisecond})
+		time.Sleep(10 * time.Second)
+		f.SetConditions(a.name, b.name, memnet.Conditions{Latency: 1400 * time.Millisecond})
+		time.Sleep(30 * time.Second)
+		if !hasPath(a, b, relayed) {
+			t.Error("the link still has the long path")
 		}
 	})
 }
