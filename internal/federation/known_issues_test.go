@@ -46,9 +46,11 @@ func TestLongPathTakesARelayThatHasNoLinkYet(t *testing.T) {
 			f.servers[2].Require("s01")
 		}
 		a, b := f.connectPair()
-		f.SetConditions(a.name, b.name, memnet.Conditions{Latency: 700 * time.Millisecond})
-		time.Sleep(10 * time.Second)
-		f.SetConditions(a.name, b.name, memnet.Conditions{Latency: 1400 * time.Millisecond})
+		// A larger step is a silence, whose search makes s02 dial.
+		for latency := 200 * time.Millisecond; latency <= 1400*time.Millisecond; latency += 200 * time.Millisecond {
+			f.SetConditions(a.name, b.name, memnet.Conditions{Latency: latency})
+			time.Sleep(2 * time.Second)
+		}
 		time.Sleep(30 * time.Second)
 		if !hasPath(a, b, relayed) {
 			t.Error("the link still has the long path")
