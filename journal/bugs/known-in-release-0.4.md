@@ -28,7 +28,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K20 | A paused write adds a leaver | [Open, with a test](../../test/known-issues/paused-write-adds-a-leaver) | SDKs of 0.2 are now refused |
 | K21 | A stale replica's answer releases a held addition | [Fixed](overload/outdated-additions.md) | |
 | K22 | A long grace period shows a member whose leave was lost | [Fixed](recovery/unproven-members.md) | |
-| K23 | A forwarded renewal returns a member whose leave was lost | [Open, with a test](../../test/known-issues/two-snapshots-return-a-leaver) | |
+| K23 | A forwarded renewal returns a member whose leave was lost | [Open, with a test](../../test/known-issues/two-snapshots-return-a-leaver) | Ignoring forwarded entries from before the start omitted live members after two plain restarts |
 | K24 | A lost kick returns before the next join | [Open, no test](../decisions/roster/lost-joins.md) | By reading, the reason is now `ENTRY_EXPIRED` |
 | K25 | Concurrent joins exceed `max_call_size` | [Open, with a test](../../test/known-issues/concurrent-joins-exceed-the-call-size) | |
 | K26 | A lost suspension undoes a reinstatement | [Open, with a test](../../test/known-issues/lost-suspension-undoes-a-reinstatement) | |

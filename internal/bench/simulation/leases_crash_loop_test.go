@@ -1,10 +1,17 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/scenario"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // newVanishScenario has a call on three servers, of which a third of the devices vanish at 20 s.
@@ -32,7 +39,7 @@ func TestCrashLoopKeepsNoSilentMemberOnADevice(t *testing.T) {
 
 // P8: each node has returned when the next one stops, so the server has no allowance.
 func TestRollingRestartWithoutAPauseKeepsThePromises(t *testing.T) {
-	for _, gap := range []scenario.Seconds{1, 3} {
+	for _, gap := range []scenario.Seconds{0.1, 1, 3} {
 		t.Run(fmt.Sprint(gap), func(t *testing.T) { simulateScenario(t, newRollingRestart(t, gap)) })
 	}
 }
@@ -47,4 +54,61 @@ func newRollingRestart(t *testing.T, gap scenario.Seconds) *scenario.Scenario {
 		})
 	}
 	return s
+}
+
+// P6, P8: the first leader after a start lists an unresumed member because serverB shows it. So must its successor,
+// whether or not serverB has a member, and at whichever moment of the takeover a stream opens.
+func TestFailoverAfterAStartOmitsNoUnresumedMember(t *testing.T) {
+	for _, hasRemoteMember := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasRemoteMember=", hasRemoteMember), func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				silent := f.devices[0]
+				if !hasRemoteMember {
+					f.devices[len(f.nodes)].hangUp()
+				}
+				silent.disconnectFromNodes()
+				for _, node := range f.nodes {
+					node.CutPower()
+				}
+				for _, node := range f.nodes {
+					f.requireNoError(node.Start())
+				}
+				f.requireNoError(f.nodes[0].WaitUntilReady(limits.ConvergenceTimeout))
+				time.Sleep(limits.MaxListingDelay)
+				leaderIndex := f.findLeaderIndex()
+				f.nodes[leaderIndex].Crash()
+				var streams sync.WaitGroup
+				var answerCount, omissionCount atomic.Int32
+				for index := range 300 {
+					time.Sleep(5 * time.Millisecond)
+					streams.Go(func() {
+						if first := f.readFirstWatchResponse((leaderIndex + 1 + index%2) % len(f.nodes)); first != nil {
+							answerCount.Add(1)
+							if !slices.ContainsFunc(first.Changes, func(change *pb.RosterChange) bool { return change.DeviceId == silent.id }) {
+								omissionCount.Add(1)
+							}
+						}
+					})
+				}
+				if streams.Wait(); answerCount.Load() == 0 || omissionCount.Load() > 0 {
+					f.Errorf("%d of %d first responses omitted device %s, expected 0 of at least 1", omissionCount.Load(), answerCount.Load(), silent.id)
+				}
+			})
+		})
+	}
+}
+
+// readFirstWatchResponse returns nil if the node refuses a new WatchRosters stream.
+func (f *nodeFixture) readFirstWatchResponse(nodeIndex int) *pb.WatchRostersResponse {
+	ctx, cancel := context.WithTimeout(f.Context(), limits.ConvergenceTimeout)
+	defer cancel()
+	stream, err := f.newNodeServices(nodeIndex, f.nodes[nodeIndex].identity.Secrets.AdminToken).Admin.WatchRosters(ctx, &pb.WatchRostersRequest{})
+	if err != nil {
+		return nil
+	}
+	defer stream.Close()
+	if !stream.Receive() {
+		return nil
+	}
+	return stream.Msg()
 }

@@ -234,15 +234,18 @@ func TestBannedModeratorLiftsNoRestriction(t *testing.T) {
 		deputy, heckler := f.addModerator(serverB, "deputy"), f.join(serverA, "heckler")
 		observer := f.join(serverB, "observer")
 		guest, _ := f.addGuest(f.createChairLink(), "guest")
-		f.requireNoError(errors.Join(f.banUser(f.chair, guest.id), f.setSilenced(f.chair, heckler.client.GetUserID(), true)))
+		account := f.newKnocker(serverA, "account", "account")
+		f.join(serverA, account.user)
+		f.requireNoError(errors.Join(f.banUser(f.chair, guest.id), f.banUser(f.chair, account.id), f.setSilenced(f.chair, heckler.client.GetUserID(), true)))
 		time.Sleep(time.Second)
 		f.cutServer(serverB)
 		_ = f.banUser(f.chair, f.formatUserID(serverB, "deputy")) // It is in force, whether or not it is saved.
-		f.requireNoError(errors.Join(f.unbanUser(deputy, guest.id), f.setSilenced(deputy, heckler.client.GetUserID(), false)))
+		f.requireNoError(errors.Join(f.unbanUser(deputy, guest.id), f.unbanUser(deputy, account.id), f.setSilenced(deputy, heckler.client.GetUserID(), false)))
 		f.Network.HealAll()
 		time.Sleep(limits.ConvergenceTimeout)
 		f.requireNoError(verifyRole(heckler, roleSilenced, heckler, observer)())
 		guest.requireRefusedJoin(denialBanned)
+		account.requireRefusedJoin(denialBanned)
 	})
 }
 

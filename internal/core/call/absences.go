@@ -222,6 +222,20 @@ func (m *Machine) HasUnlistedMember(r *Room) bool {
 	return false
 }
 
+// HasPendingListing reports whether the API still omits an absent member of the room that the next StateAbsences lists.
+func (m *Machine) HasPendingListing(r *Room) bool {
+	stated := r.own.GetAbsences()
+	if _, audience := m.getAbsencePolicy(r); stated == nil || m.absences[r] == nil || audience != roster.AudienceAll {
+		return false
+	}
+	for member := range m.absences[r].members {
+		if (stated.Audience != roster.AudienceAll || stated.Unlisted[member.entry.ID.GetPrefix()]) && !member.isUnlisted(roster.AudienceAll) {
+			return true
+		}
+	}
+	return false
+}
+
 // ListAbsentRooms returns the rooms that have absences.
 func (m *Machine) ListAbsentRooms() iter.Seq[*Room] { return maps.Keys(m.absences) }
 

@@ -83,11 +83,23 @@ func (r *Room) RequireRoster(needsWholeRoster bool) error {
 		return nil
 	}
 	canList := t.canListUnresumed(r.Room)
+	canListAll := canList && !t.Calls.HasUnlistedMember(r.Call)
 	if (needsWholeRoster || t.GetLogStatus() == recovery.LogTruncated && t.Recovery.AwaitsResumes(t.Now)) && t.Recovery.OmitsUnresumed(t.Now, canList) ||
-		t.Recovery.IsListingIncomplete(t.Now, canList && !t.Calls.HasUnlistedMember(r.Call)) {
+		t.Recovery.IsListingIncomplete(t.Now, canListAll) {
 		return t.newUnreadyError("the room's devices to resume")
 	}
+	// P8: a peer's summary ends the wait, but the roster follows it only at the next tick.
+	if t.Recovery.OmitsUnresumed(t.Now, canListAll) && awaitsPeerReplica(r) || t.Calls.HasPendingListing(r.Call) {
+		return t.newUnreadyError("its peers")
+	}
 	return nil
+}
+
+// awaitsPeerReplica reports whether a new leader has yet to hear which of its unresumed members the servers of r show. A start
+// hears that in its catch-up, which a failover skips (P8).
+func awaitsPeerReplica(r *Room) bool {
+	t := r.table
+	return AwaitsRenewal(r, 0) && t.Replication.IsAwaitingPeer(r.Room, func(p *replication.Peer) bool { return !t.Outages.IsSilent(p.Name, p.IsLinked(), t.Now) })
 }
 
 // CheckLoad refuses new work while the disk is behind. Leaves and keep-alives do not call it.

@@ -68,3 +68,4 @@
 - [A stream that began during a peer's adoption had that peer's live members as absent](stream-during-a-peers-adoption.md)
 - [A node that started empty during an outage of the OIDC provider accepted no device](replaced-node-lacks-oidc-keys.md)
 - [A leader without an uplink kept leading, and its server could dial nobody](leader-without-uplink.md)
+- [After a failover that followed a start, a stream had an unresumed member as absent](failover-after-a-start-omits-a-member.md)

@@ -32,5 +32,5 @@ are up to 20 s late. It is not traced, and [had passed](promise-audit.md).
 
 My first rule for silent members judged an earlier interval by the present roster, and reported members that had returned after a cut (`TestMemberThatReturnedAfterACutWasNotKeptThroughIt`).
 
-**[An open bug](../../../test/known-issues/rolling-restart-expires-early).** With gaps of 0.1 s, the rolling restart of `newRollingRestart` broke `P8.wrongful_expiry` in 16 of 140 runs. A node that had just rebooted delayed an election by 3 s. A later leader then
-named a device as absent in its first `WatchRosters` answer, 7.8 s after the last keep-alive. That device had vanished, but P6 covers 15 s. The product is not fixed. The regular test keeps gaps of 1 s and 3 s, which passed 80 runs each.
+**[A bug](../../bugs/nodes/failover-after-a-start-omits-a-member.md).** With gaps of 0.1 s, the rolling restart of `newRollingRestart` broke `P8.wrongful_expiry` in 16 of 140 runs. A node that had just rebooted delayed an election by 3 s. A later leader then
+named a device as absent in its first `WatchRosters` answer, 7.8 s after the last keep-alive. That device had vanished, but P6 covers 15 s. Gaps of 1 s and 3 s passed 80 runs each. Since the fix, the regular test has all three.
