@@ -53,3 +53,34 @@ Two runs are void, because their drivers lagged by 5.8 and 11 s on the saturated
 
 `web/test/browser/livekit-devices.test.ts` sets `enable_psrpc_for_get_list_participants`. A model that did not write that change compared it with the source of LiveKit 1.13.11.
 `ListParticipants` then returns each participant's published tracks from the room, unfiltered, instead of their stored copy. So a track that the SFU keeps still fails the test, and no assertion or timeout has changed.
+
+## The scripts that had not passed unchanged
+
+A model that wrote none of the ports ran these once each, at 1b8b59f8 (rights and operator) or at 332ded07 with the [fix of a failover's first read](../../bugs/nodes/failover-after-a-start-omits-a-member.md).
+Those on overload had their four or eight cores to themselves, and the checker [without its former excuses](excuses.md).
+
+| Case | Result |
+| --- | --- |
+| The two storms of 15,400 rejoins | Pass, with no violation of any rule. About 10,000 rejoins were shed with a hint, and the last device was back 23 and 20 s after the heal. The generator lagged by 26 and 23 ms at p99 |
+| The key link's drain, and its variant with a pause | Pass, with no violation |
+| A ban behind a backlog; live members behind one | Pass unchanged. The lockout took 8.2 s. The driver counted an error for each of the ten bans, and does not log it |
+| A paused follower, and its variant with a slow disk | Pass unchanged. The largest node had 204 and 316 MiB |
+| The 45 on rights and the operator's tools | 39 pass, and the rollback passes with release 0.4 in place of 0.3. Five stop at the unsaved answer |
+| Copies of those five | Pass, and so does the variant of a guest's ban in a cut. They differ only in accepting "in force here, not saved yet" |
+| A disk loss under a packet limit | **Fails**: 502 of 2,000 members were absent from `WatchRosters` after the allowance, and 751 frames did not decrypt |
+
+**The disk loss.** The script is right: no promise excuses a packet limit, and the last resumes came about 14 s after the start. It stays [an open bug](../../../test/known-issues/disk-loss-under-a-packet-limit), and no fix was tried here.
+`GetRoster` gave no wrong answer. If `WatchRosters` waited likewise, the script might pass, but devices would still lack members and keys, and an SFU would hear of no leave meanwhile.
+Its checker also reported 221 returns after a final reason. The one that I traced followed `OUT_OF_VIEW`, which that checker predates and P3 permits.
+
+**The ports,** compared with their scripts:
+
+| Script | Port | Judgement |
+| --- | --- | --- |
+| A banned moderator lifts a guest's ban | `TestBannedModeratorLiftsNoRestriction` | It lacked the account's ban, and now has it |
+| A removed guest returns after a cut; after a restart | `TestReversedExclusionReturnsNoOtherAdmittedUser`, `TestReversedExclusionReturnsNeitherAGuestNorItsAdmission` | They have every variant. The second waited 20 s where the scripts wait 15 and 18 s, and now waits 15 s |
+| A revoked removal returns a member | `TestRevokedExclusionEndsTheMembershipAndNotTheStay` | **Weaker**: the script watches each server's stream, while the port read the servers only after 20 s, and its device would ignore a brief return. It now reads them every 50 ms for 15 s |
+| Attendance counts an outage | `TestOutageOfACallWithoutChangesCountsFromTheLastRenewal`, and the command's test of an empty `left_at` | As strict |
+| The rollback after a room of version 4 | `TestRollingUpgradeAndRollbackDuringATownHall` | As strict for release 0.4: it restores the earlier backup, and requires later suspensions and bans. Release 0.3 is refused by name |
+
+After the heal of a revoked exclusion, `GetMembershipStates` on the other servers at times has no `leave_reason`, although it had a final one before. The membership is not listed meanwhile, and has its reason again by 15 s. I did not trace that.
