@@ -84,3 +84,6 @@ Its checker also reported 221 returns after a final reason. The one that I trace
 | The rollback after a room of version 4 | `TestRollingUpgradeAndRollbackDuringATownHall` | As strict for release 0.4: it restores the earlier backup, and requires later suspensions and bans. Release 0.3 is refused by name |
 
 After the heal of a revoked exclusion, `GetMembershipStates` on the other servers at times has no `leave_reason`, although it had a final one before. The membership is not listed meanwhile, and has its reason again by 15 s. I did not trace that.
+
+**Guards of that fix.** Of 33 scripts on failovers, restarts and streams, 31 passed. The one on idle rooms after a restore ran out of my time, and has no verdict.
+A leader's disk loss under a packet limit, which its script calls marginal, **failed** beside eleven other scripts, with one frame that did not decrypt. Alone on one core it passed, as did db22dc23. It is [an open bug](../../../test/known-issues/node-loss-under-a-packet-limit).
