@@ -23,9 +23,10 @@ func (d *Device) RecordConnect(now time.Duration) {
 func (d *Device) RecordSnapshot(now time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.updateMembership(func(_ *Call, m *membership) {
+	d.updateMembership(func(c *Call, m *membership) {
 		if d.roster.servedAt < max(d.connectedAt, m.requestedAt) {
 			d.roster.requestedAt, d.roster.servedAt = max(d.connectedAt, m.requestedAt), now
+			c.timeline.overloads.byServer[d.home].admittedAt.storeMax(now)
 		}
 		m.confirmAdmission(now)
 		m.acceptedAt = max(m.acceptedAt, d.connectedAt)
@@ -59,7 +60,7 @@ func (d *Device) hasDisconnectionCause(start, end time.Duration) bool {
 		// A device may notice late that its connection died with the server's process.
 		timeline.wasKilledSince(d.home, d.connectedAt, end) ||
 		// A server that learns of a disk loss late closes its connections in order to recover.
-		timeline.mayFindDiskLoss(d.home, interval{start, end})
+		timeline.mayFindDiskLoss(d.home, interval{start, end}) && timeline.mayHearNewPeer(d.home, interval{start - catchUpAllowance, end + 1})
 }
 
 // canEnterRoom reports whether no fault keeps a device of home from joining: the server is settled with a server

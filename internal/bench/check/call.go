@@ -96,6 +96,8 @@ type receipt struct {
 	// copyCount is how many mirrors had the event at the receipt.
 	copyCount int
 	subject   *membership // nil for a control event
+	// isLeave is set if the event is the hang-up of subject.
+	isLeave bool
 	// sightedAt is when a roster first showed the event before the receipt, or never. It is no earlier
 	// than the connection that carried the receipt.
 	sightedAt time.Duration
@@ -207,7 +209,7 @@ func (c *Call) listRoomServers() []int {
 
 func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Receipt, copyCount int, subject *membership, sightedAt time.Duration) {
 	if eventID := acknowledgement.GetEventId(); len(eventID) > 0 {
-		c.receipts = append(c.receipts, receipt{now, server, string(eventID), copyCount, subject, sightedAt})
+		c.receipts = append(c.receipts, receipt{now, server, string(eventID), copyCount, subject, subject != nil && subject.leaveAcknowledgedAt <= now, sightedAt})
 	}
 }
 

@@ -39,14 +39,13 @@ func (d *Device) recordOutcome(now, arrivedAt time.Duration, canHold bool, frame
 		c.countFrame(frame.SentAt, &all.decrypted, &settled.decrypted, isRequired)
 		return
 	case outcome != Undecryptable:
-	case isRequired && c.isCapped(sender, receiver, frame.SentAt):
+	case isRequired && c.isCapped(sender, receiver, frame.SentAt) && !receiver.hadKeyInTime(sender, frame):
 		d.counters.cappedMissingKeys.Add(1)
 		isRequired = false
 	case isRequired:
 		c.violations.add(RuleFrameUndecryptable, now, receiver,
 			"%v could not decrypt the frame that %v sent at %v under key index %#x", receiver, sender, seconds(frame.SentAt), frame.KeyIndex)
-	case isInTime && c.isNewPair(sender, receiver, now) && c.holdsKey(sender, receiver, frame) && receiver.device.lastKeyAt.load() < frame.EncryptedAt:
-		// Receipts are not dated, so a receiver that has got any key since the frame is not judged.
+	case isInTime && c.isNewPair(sender, receiver, now) && receiver.hadKeyInTime(sender, frame):
 		c.hasUnusableKey.Store(true)
 		c.recordPairDecryption(now, sender, receiver, false)
 		c.violations.add(RuleKeyUnusable, now, receiver,
@@ -60,6 +59,12 @@ func (d *Device) recordOutcome(now, arrivedAt time.Duration, canHold bool, frame
 func (c *Call) isNewPair(sender, receiver *membership, now time.Duration) bool {
 	return now < min(sender.endedAt.load(), max(sender.admittedAt.load(), receiver.admittedAt.load())+decryptabilityLimit) &&
 		c.timeline.getPath(sender.home, receiver.home).settled.covers(max(sender.requestedAt, receiver.requestedAt), now)
+}
+
+// hadKeyInTime reports whether m had the key of frame when that was sent. Receipts are not dated, so it is
+// false for a receiver that has got any key since.
+func (m *membership) hadKeyInTime(sender *membership, frame Frame) bool {
+	return m.device.call.holdsKey(sender, m, frame) && m.device.lastKeyAt.load() < frame.EncryptedAt
 }
 
 // holdsKey reports whether the receiver has received a key from which that of frame derives.

@@ -210,6 +210,7 @@ func (d *Device) RecordJoinRequest(now time.Duration, id MembershipID, isSender 
 		}
 		c.addMembership(m)
 		d.current.Store(m)
+		d.checkConnection(m)
 	})
 	c.releaseMembership(previous, now, now)
 }

@@ -12,7 +12,10 @@ import (
 // drawDisagreement returns a call with random faults, and a membership in a random state on each server during held.
 // All times are whole seconds, so that they often fall on the bounds of the limits.
 func drawDisagreement(t *testing.T, seed uint64) (c *Call, m *membership, held interval) {
-	const serverCount = 6
+	serverCount := 6
+	if seed%100 == 0 {
+		serverCount = 70 // A bitset then has two words.
+	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	drawTime := func(end time.Duration) time.Duration {
 		return time.Duration(random.Int64N(int64(end/time.Second)+1)) * time.Second

@@ -46,7 +46,7 @@ func TestMembershipThatSurvivesALongWipeIsProtectedAgain(t *testing.T) {
 		h.advanceTo(seconds)
 		h.expireLease(h.bob)
 	}
-	for seconds, expected := range map[float64]Rule{42: RuleRejoinAfterShortOutage, 51: RuleWrongfulLeave} {
+	for seconds, expected := range map[float64]Rule{42: RuleRejoinAfterShortOutage, 50.999: RuleRejoinAfterShortOutage, 51: RuleWrongfulLeave} {
 		h := newHistory(t, newFault(Wipe, 22, 40.5, 1))
 		resumeAndExpire(h, seconds)
 		expectRules(t, h.finish(), expected)

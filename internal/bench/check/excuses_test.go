@@ -50,7 +50,7 @@ func TestOnlyARealOverloadExcusesAShedJoinAndOnlyUntilItEnds(t *testing.T) {
 		"long after an overload":    {true, 40, 60.001, []Rule{RuleShedJoinLate}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHistoryWith(t, TimelineOptions{MayBeOverloaded: func(int) bool { return test.mayBeOverloaded }})
+			h := newHistoryWith(t, TimelineOptions{MayBeOverloaded: func(int) bool { return false }, IsMachineSlow: func(int) bool { return test.mayBeOverloaded }})
 			h.exchangeKeys(shedJoin(h, test.shedUntil, test.admittedAt))
 			expectRules(t, h.finish(), test.expected...)
 		})

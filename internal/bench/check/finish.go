@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // FinalState is what GetRoster and ListRoomEvents returned on one server at the end of the run.
@@ -158,7 +160,7 @@ func (c *Call) checkReceipts(now time.Duration, servers []int, states map[int]Fi
 	}
 	for _, r := range receipts {
 		found := *holders[r.eventID]
-		if len(found) == 0 && c.isLossExcused(r) {
+		if len(found) == 0 && c.isLossExcused(r) && !c.hasShownCopy(r) {
 			c.report.ExcusedLostEventCount++
 			continue
 		}
@@ -197,4 +199,31 @@ func (c *Call) isLossExcused(r receipt) bool {
 		writtenAt = min(writtenAt, r.sightedAt)
 	}
 	return c.timeline.mayHaveLostEvent(r.server, writtenAt, r.copyCount, never) || c.timeline.mayHaveLostEvent(r.server, r.at, r.copyCount, never)
+}
+
+// hasShownCopy reports whether another server of the room has shown the event of r before the loss of the acknowledging server's
+// disk, and has kept its own. After an earlier loss, it may have shown another event for the same request.
+func (c *Call) hasShownCopy(r receipt) bool {
+	isCopy := func(holder *roomServer, requestedAt, shownAt time.Duration) bool {
+		loss, _ := c.timeline.findDiskLoss(r.server, requestedAt)
+		return holder.number != r.server && max(shownAt, r.at) < loss.start && holder.isInRoom() && holder.enteredAt <= shownAt &&
+			!c.timeline.HasDiskLoss(holder.number, requestedAt, never)
+	}
+	m := r.subject
+	if m == nil {
+		for _, u := range c.users {
+			isBanCopy := func(s banSighting) bool { return isCopy(c.getServer(s.server), u.banRequestedAt, s.at) }
+			if u.lastBan.eventID == r.eventID && slices.ContainsFunc(u.sightings, isBanCopy) {
+				return true
+			}
+		}
+		return false
+	}
+	for slot, view := range m.views {
+		if r.isLeave && view.removalReason == pb.LeaveReason_LEAVE_REASON_HANG_UP && isCopy(c.servers[slot], m.requestedAt, view.changedAt) ||
+			!r.isLeave && r.at == m.joinAcknowledgedAt.load() && isCopy(c.servers[slot], m.requestedAt, view.firstAddedAt) {
+			return true
+		}
+	}
+	return false
 }

@@ -170,7 +170,7 @@ func TestKeepAlivesToALostNodeCountWhileTheDeviceCanDial(t *testing.T) {
 }
 
 func TestJoinDuringTheLossOfANodeIncludesItsConnection(t *testing.T) {
-	for completedAt, expected := range map[float64][]Rule{30: nil, 30.001: {RuleJoinLate}} {
+	for completedAt, expected := range map[float64][]Rule{30: nil, 30.001: {RuleJoinLate, "P8.connection_late"}} {
 		h := newNodeHistory(t)
 		dave := h.connect("dave", 2)
 		h.advanceTo(completedAt)

@@ -182,3 +182,17 @@ func (t *Timeline) mayFindDiskLoss(server int, downtime interval) bool {
 	}
 	return false
 }
+
+// mayHearNewPeer reports whether, during period, data can reach the server from one with which it has not been settled since a disk loss.
+func (t *Timeline) mayHearNewPeer(server int, period interval) bool {
+	for peer := range t.servers {
+		path := t.getPath(peer, server)
+		if _, isReached := path.reached.findFirst(period.start, period.end); isReached && peer != server && slices.ContainsFunc(t.servers[server].diskLosses, func(loss Fault) bool {
+			_, wasSettled := path.settled.findFirst(loss.End, period.start+catchUpAllowance)
+			return loss.End < period.end && !wasSettled
+		}) {
+			return true
+		}
+	}
+	return false
+}

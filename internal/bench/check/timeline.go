@@ -57,8 +57,10 @@ type TimelineOptions struct {
 	RoundTrip  time.Duration
 	Faults     []Fault
 	NodeFaults []NodeFault
-	// MayBeOverloaded reports, without the server's word, whether its load or its machine can overload it now. Nil means that none can be.
+	// MayBeOverloaded reports, without the server's word, whether its load can overload it. Nil means that none can.
 	MayBeOverloaded func(server int) bool
+	// IsMachineSlow reports whether the environment is slowing the server now. Nil means that it slows none.
+	IsMachineSlow func(server int) bool
 	// KeyMbitPerSecond is the bandwidth that keys need on the busiest link. A cap at or above it excuses
 	// nothing. Zero means that every cap is below it.
 	KeyMbitPerSecond float64
@@ -131,7 +133,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 	timeline := &Timeline{
 		faults:     options.Faults,
 		nodeFaults: options.NodeFaults,
-		overloads:  overloadLog{mayBeOverloaded: options.MayBeOverloaded, byServer: make([]intervalSet, count)},
+		overloads:  overloadLog{mayBeOverloaded: options.MayBeOverloaded, isMachineSlow: options.IsMachineSlow, byServer: make([]serverOverloads, count)},
 		servers:    make([]serverTimeline, count),
 		paths:      make([]pathTimeline, count*count),
 	}

@@ -42,6 +42,7 @@ const (
 	RuleUnknownRecipient       Rule = "P4.unknown_recipient"
 	RuleJoinIncomplete         Rule = "P5.join_incomplete"
 	RuleShedJoinLate           Rule = "P5.shed_join_late"
+	RuleConnectionLate         Rule = "P5.connection_late"
 	RuleKeyUnusable            Rule = "P5.key_unusable"
 	RuleKeyMissing             Rule = "P5.key_missing"
 	RuleFrameUndecryptable     Rule = "P5.frame_undecryptable"

@@ -151,7 +151,7 @@ func New(options Options) (*Driver, error) {
 // buildTimeline also sets lastFaultEnd.
 func (d *Driver) buildTimeline() (*check.Timeline, error) {
 	s := d.Plan.Scenario
-	options := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration(), MayBeOverloaded: d.newOverloadTest()}
+	options := check.TimelineOptions{ServerCount: s.Servers.Count, RoundTrip: s.Network.RoundTrip.ToDuration(), MayBeOverloaded: d.newOverloadTest(), IsMachineSlow: d.IsMachineSlow}
 	for server := range s.Servers.Count {
 		options.ServerNames = append(options.ServerNames, d.Environment.GetEndpoint(server).Name)
 	}

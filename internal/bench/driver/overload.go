@@ -42,7 +42,7 @@ func (d *device) watchShedding() {
 	}
 }
 
-// newOverloadTest returns check.TimelineOptions.MayBeOverloaded, which relies on the plan and the environment, and on no server.
+// newOverloadTest returns check.TimelineOptions.MayBeOverloaded, which relies on the plan, and on no server.
 func (d *Driver) newOverloadTest() func(server int) bool {
 	pairCounts, memberCounts := make([]int, d.Plan.Scenario.Servers.Count), make([]int, d.Plan.Scenario.Servers.Count)
 	for _, planned := range d.Plan.Calls {
@@ -60,6 +60,6 @@ func (d *Driver) newOverloadTest() func(server int) bool {
 		}
 	}
 	return func(server int) bool {
-		return memberCounts[server]+pairCounts[server]/pairsPerLoadUnit >= minOverloadingLoad || d.IsMachineSlow != nil && d.IsMachineSlow(server)
+		return memberCounts[server]+pairCounts[server]/pairsPerLoadUnit >= minOverloadingLoad
 	}
 }

@@ -3,8 +3,6 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -86,21 +84,17 @@ func simulateMemberRoom(t *testing.T, serverCount int, test func(*fixture)) {
 func simulateScenario(t *testing.T, s *scenario.Scenario) { simulateScenarioWith(t, s, Options{}) }
 
 // simulateScenarioWith takes the seed and the servers from s.
-func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options, ignoredRules ...check.Rule) {
+func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options) {
 	options.Seed, options.ServerCount, options.NodeCounts, options.EdgeCounts = s.Seed, s.Servers.Count, s.Servers.NodeCounts, s.Servers.EdgeCounts
 	options.Scenario = s
-	simulate(t, options, func(f *fixture) { f.verifyScenario(s, ignoredRules...) })
+	simulate(t, options, func(f *fixture) { f.verifyScenario(s) })
 }
 
-func (f *fixture) verifyScenario(s *scenario.Scenario, ignoredRules ...check.Rule) *check.Report {
+func (f *fixture) verifyScenario(s *scenario.Scenario) *check.Report {
 	result, err := f.Play(f.Context(), s)
 	f.requireNoError(err)
 	report := result.MergeChecks()
-	// A violation during the loss of a node has its rule's name under P8.
-	isIgnored := func(rule check.Rule) bool {
-		return slices.ContainsFunc(ignoredRules, func(ignored check.Rule) bool { return path.Ext(string(ignored)) == path.Ext(string(rule)) })
-	}
-	if len(slices.DeleteFunc(slices.Collect(maps.Keys(report.ViolationsByRule)), isIgnored))+len(result.ErrorCounts) > 0 {
+	if len(report.ViolationsByRule) > 0 && !knownFailures[f.Name()].explainsReport(report) || len(result.ErrorCounts) > 0 {
 		f.Errorf("%s: violations %v, errors %v\n%s", s.Name, report.ViolationsByRule, result.ErrorCounts, FormatScenario(s))
 	}
 	if report.Checks[check.P1] == 0 || report.Frames.Sent == 0 {

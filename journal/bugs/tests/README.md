@@ -13,6 +13,7 @@
 - [One direct entry excused all later joins of a guest](direct-entry-excuses-later-joins.md)
 - [The gateway wrote private fields of `tls.Conn`](unsafe-writes-into-tls.md)
 - [A report passed promises that it had not checked](unchecked-promises-pass.md)
+- [Five excuses reached beyond their cases](excuses-beyond-their-cases.md)
 - [The checker fell behind a call of 20,000 under faults](checker-falls-behind.md)
 - [The driver saw only the first of several equal retry hints](repeated-hints-are-not-seen.md)
 - [The checker judged a cut by the roster after its heal](checker-backdates-a-returned-member.md)

@@ -36,3 +36,4 @@
 | [rejoin-and-replay-review](rejoin-and-replay-review.md) | Review of pinned rows, recent events in memory, prefetched rooms, the parallel replay, and the rollback to 0.4 |
 | [limits-on-separate-machines](limits-on-separate-machines.md) | Every run of the largest fault scenarios on 40 machines, with its violations |
 | [excuses](excuses.md) | What counts as an overload, who dates a ban, and which excuses stay |
+| [excuses-review](excuses-review.md) | Each excuse of the checker with the sentence that grants it, and the changed tests |

@@ -12,8 +12,8 @@
 
 ## What stays
 
-- A server with a load of 500 or more is believed for as long as it gives hints. Its joins must complete by the end of the run.
-- Two default seeds break a rule because of an open bug, and `knownFailures` names them. Both bugs have expected-failure tests.
+- A server with a load of 500 or more is believed for as long as it gives hints and admits some device in each 30 s. Its joins must complete by the end of the run.
+- One default seed breaks a rule because of an open bug, and `knownFailures` names it. [The review](excuses-review.md) lists every excuse that remains.
 - An event is excused if faults may have destroyed every copy, as P1 says. That includes a ban whose server and write quorum have all lost their disks.
 
 ## Runs
