@@ -35,8 +35,9 @@ type nodeMove struct {
 }
 
 // startMove needs c.mutex.
-func (c *Call) startMove() {
-	if c.move != nil {
+func (c *Call) startMove(now clock.Time) {
+	// The frame with this request may be the first since the timeout of the previous move.
+	if c.move.checkTimeout(now); c.move != nil {
 		return
 	}
 	move := &nodeMove{call: c, source: c.connection, target: c.connector.newMoveTarget(c.connection)}
@@ -63,9 +64,14 @@ func (move *nodeMove) abandon() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.move == move {
-		move.target.close(errMoveAbandoned)
-		move.finish(false)
+		move.cancel()
 	}
+}
+
+// cancel needs the call's mutex.
+func (move *nodeMove) cancel() {
+	move.target.close(errMoveAbandoned)
+	move.finish(false)
 }
 
 func (move *nodeMove) finish(hasMoved bool) {
@@ -82,7 +88,7 @@ func (move *nodeMove) sendResume() (isSent bool) {
 	c := move.call
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.endErr != nil || c.connection != move.source || !c.isSynchronized {
+	if c.endErr != nil || c.move != move || c.connection != move.source || !c.isSynchronized {
 		return false
 	}
 	if !c.request.isJoined || c.update != nil || c.leave != nil || c.membership.firstKeyDeadline != 0 || len(c.outgoing) > 0 {
@@ -107,7 +113,7 @@ func (move *nodeMove) sendResume() (isSent bool) {
 // checkTimeout follows each frame of the connection in use. move may be nil.
 func (move *nodeMove) checkTimeout(now clock.Time) {
 	if move != nil && now.Sub(move.target.startedAt) >= moveTimeout {
-		move.target.close(errMoveAbandoned)
+		move.cancel()
 	}
 }
 
@@ -159,6 +165,8 @@ func (c *connector) newMoveTarget(source *connection) *connection {
 	history := c.history.Append(append(c.addresses.ListAliases(source.serverURL), source.serverURL, source.ipAddress)...)
 	target := &connection{isMoveTarget: true, owner: c, serverURL: c.addresses.ListURLs(history...)[0], history: history, startedAt: now, echo: clock.NewEcho(now)}
 	target.ctx, target.close = context.WithCancelCause(c.ctx)
+	// If this move fails, the next one selects another node.
+	c.addresses.Avoid(append(c.addresses.ListAliases(target.serverURL), target.serverURL)...)
 	return target
 }
 

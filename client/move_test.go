@@ -22,7 +22,7 @@ func newJoinedCall(t *testing.T) *Call {
 func TestMoveSendsNoResumeAfterClose(t *testing.T) {
 	call := newJoinedCall(t)
 	call.Close()
-	if (&nodeMove{call: call}).sendResume() {
+	if call.move = (&nodeMove{call: call}); call.move.sendResume() {
 		t.Error("a closed call has sent a resume")
 	}
 }

@@ -270,7 +270,7 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	case *pb.ServerMessage_Delta:
 		return c.applyDelta(body.Delta, now, dating)
 	case *pb.ServerMessage_MoveRequest:
-		c.startMove()
+		c.startMove(now)
 	case *pb.ServerMessage_StageState:
 		c.applyStageState(body.StageState)
 	case *pb.ServerMessage_DeliveryReport:

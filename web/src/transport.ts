@@ -344,6 +344,8 @@ export class Transport implements ConnectionListener {
     if (this.#move || !this.active || this.failure) return;
     const { clock, serverUrls, socketConstructor } = this.options;
     const nodeUrl = serverUrls.getFirst([...serverUrls.listAliases(this.#activeUrl), this.#activeUrl]);
+    // If this move fails, the next one selects another node.
+    for (const url of [...serverUrls.listAliases(nodeUrl), nodeUrl]) serverUrls.avoid(url);
     const move: Move = {
       source: this.active,
       nodeUrl,

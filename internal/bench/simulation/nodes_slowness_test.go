@@ -128,6 +128,25 @@ func TestEvacuationMutesNoDeviceThatReachesNoOtherNode(t *testing.T) {
 	})
 }
 
+// The list of nodes still has the lost one, so it is the first target of some moves.
+func TestStarvedNodeIsEvacuatedAfterTheLossOfAnotherNode(t *testing.T) {
+	simulateNodesWith(t, Options{EdgeCounts: []int{1}}, func(f *nodeFixture) {
+		var residents []*device
+		for index := range 24 {
+			residents = append(residents, f.startDevice(deviceOptions{nodeIndex: 3, id: fmt.Sprint("resident", index), isListener: true}).waitJoined())
+		}
+		f.nodes[2].CutPower()
+		defer f.nodes[3].BeginSlowness(starvation)()
+		f.waitUntil(2*limits.LeaseDelay, func() error {
+			if count := f.readMetric(f.nodes[3], connectionsMetric); count != 0 {
+				return fmt.Errorf("the starved node has %v connections, expected 0", count)
+			}
+			return nil
+		})
+		f.requireSameMembership(residents...)
+	})
+}
+
 func TestLeaderWithASlowDiskYields(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		f.startSteadyWrites()

@@ -96,6 +96,18 @@ for (const [name, fail] of Object.entries(failures)) {
   });
 }
 
+test("the move after a failed one dials another node", async () => {
+  const { clock, sockets, socket, target } = await requestMove([...nodeUrls, "https://node3.example"]);
+  target.dispatchEvent(new Event("close"));
+  await clock.advance(second);
+  socket.deliver({ case: "moveRequest", value: {} });
+  const nextTarget = await waitUntil("a third dial", 5_000, () => sockets[2]);
+  assert.deepEqual([target.url, nextTarget.url].sort(), [
+    "wss://node2.example/v1/device",
+    "wss://node3.example/v1/device",
+  ]);
+});
+
 test("the loss of the connection ends a move", async () => {
   const { clock, sockets, socket, target } = await requestMove();
   await clock.advance(second);
