@@ -462,3 +462,31 @@ func TestCheapResumesPassACoreThatAcknowledgesLate(t *testing.T) {
 		expectCounts([requestClassCount]int{leaveClass: MinWindowSize, resumeClass: resumeWindowSize})
 	})
 }
+
+// The update precedes its connection's leave, and so is first among the waiting leaves.
+func TestResumesDelayNoLeaveThatFollowsAnUpdate(t *testing.T) {
+	const resumeWindowSize = 100
+	runCall(t, 0, func(c *testCall) {
+		a, core := c.servers["a"], c.connectSlowCore(time.Hour, 0)
+		a.applyBatch(&pb.CoreBatch{DeviceCount: 1, ResumeWindowSize: resumeWindowSize})
+		for range 2 * resumeWindowSize {
+			d := c.openDevice()
+			d.send(d.newRequest(1, resumeClass))
+		}
+		first, second := c.openDevice(), c.openDevice()
+		first.send(&pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Update{Update: &pb.Update{}}})
+		first.send(first.newRequest(2, leaveClass))
+		second.send(second.newRequest(1, leaveClass))
+		time.Sleep(2 * maxRoundTrip)
+		a.link.AcknowledgeRequests(MinWindowSize)
+		leaveCount := 0
+		for _, input := range core.listInputs() {
+			if input.GetRequest().GetLeave() != nil {
+				leaveCount++
+			}
+		}
+		if leaveCount != 2 {
+			c.Errorf("the core has %d leaves, expected 2", leaveCount)
+		}
+	})
+}

@@ -76,10 +76,12 @@ func (q *requestQueue) addRequest(added waitingRequest, replacesLower bool, now 
 	return backlog, refused
 }
 
-// findNextBacklog returns the oldest backlog of the highest class whose first request window admits, or nil.
+// findNextBacklog returns the oldest backlog of the highest class whose first request window admits, or nil. The requests
+// before a leave may also use its slots.
 func (q *requestQueue) findNextBacklog(window *requestWindow) *sessionBacklog {
 	for class := range requestClassCount {
-		if oldest := q.getOldestBacklog(class); oldest != nil && window.hasCapacity(oldest.requests[0].class) {
+		oldest := q.getOldestBacklog(class)
+		if oldest != nil && (window.hasCapacity(oldest.requests[0].class) || class == leaveClass && window.hasCapacity(leaveClass)) {
 			return oldest
 		}
 	}
