@@ -58,6 +58,7 @@
 - [A voter without space for a copy of the store looked healthy](node-without-space-for-a-copy-looks-healthy.md)
 - [A starved node kept its leadership and its joiners](starved-node-keeps-its-work.md)
 - [A slow node ended the memberships of devices that reached no other node](slow-node-ends-memberships.md)
+- [Devices stayed on a slow node after the loss of another node](moves-repeat-a-lost-target.md)
 - [`node remove` said that a stopped node was running](stopped-node-counts-as-running.md)
 - [While nothing committed, the live devices of a restarted node were hidden as silent](restarted-node-hides-live-devices.md)
 - [A silent device stayed listed during a long adoption](long-adoption-delays-a-lease.md)

@@ -43,3 +43,4 @@
 - [A light packet loss after a restart left the resumes 20 s](light-loss-starves-resumes.md)
 - [A shortage of packets outlasted its cause](congestion-collapse.md)
 - [Random loss on the devices' paths stopped joins](lossy-devices-stop-joins.md)
+- [Resumes delayed the leaves behind an update](resumes-delay-a-leave.md)
