@@ -37,3 +37,4 @@
 | [limits-on-separate-machines](limits-on-separate-machines.md) | Every run of the largest fault scenarios on 40 machines, with its violations |
 | [excuses](excuses.md) | What counts as an overload, who dates a ban, and which excuses stay |
 | [excuses-review](excuses-review.md) | Each excuse of the checker with the sentence that grants it, and the changed tests |
+| [restart-and-slowness-review](restart-and-slowness-review.md) | Review of the resume window, slow loops and nodes, and faster relays, with a rolling upgrade and a rollback |
