@@ -32,9 +32,19 @@ The last two are the [known backlog of a thin link](../failures/peer-backlog.md)
 
 No changed test in these packages became weaker. `TestTLSInputIsReleasedBetweenFrames` went with the code that it tested.
 
+## Speed
+
+`BenchmarkJoinRate/servers=4,nodes=1`, alternately, on eight cores of the same busy machine. The difference is within the noise. No peer was late, so no task was long.
+
+| Build | Joins a second | CPU time for each, in µs |
+| --- | --- | --- |
+| Before these changes | 4,719, 5,119 and 4,556 | 448, 461 and 439 |
+| After them | 4,453, 4,450 and 5,068 | 420, 465 and 493 |
+
 ## Leads
 
 - A wave of cheap resumes enlarges the ordinary request window too, since that follows all requests in flight. A burst of joins just after it may reach the core unshed.
 - A device that ignores `MoveRequest`, or has a request in progress at both attempts, stays on a slow node.
 - After a cut, a peer's renewal may precede its summaries, and so make its rooms count as omitted. With an incomplete history, that could expire live members early.
+- Updates, keys and rosters were not timed, nor was a commit behind a long task.
 - Read but not run: the mirrors' catch-up, the pacing of joins behind mirrors, and the budget's growth during a light loss at thousands of devices.
