@@ -1,6 +1,6 @@
 # The bugs that were known in release 0.4
 
-A model collected these 111 from the manual, the package READMEs and the journal. 23 are fixed, 53 are open with an expected-failure test, 33 are open without one,
+A model collected these 111 from the manual, the package READMEs and the journal. 25 are fixed, 54 are open with an expected-failure test, 30 are open without one,
 and 2 are [impossible to fix](../../docs/known-issues.md). A state links to the bug's file, its test, or its record. A bug that is partly fixed counts as open, unless it remains only beside release 0.4. Those without a test were not tried again.
 Later finds are in the [areas](../README.md#bugs), and the open ones in the [README](../../README.md#known-issues).
 

@@ -7,3 +7,38 @@ One machine of 32 cores cannot hold 200,000 devices, and a scaled run has other 
 1. Do `peak-faults`, and `peak` with the federation split into halves for 70 s, keep every promise?
 2. Does the call of 20,000 in `address-faults` survive its faults, once the checker keeps up?
 3. Are `city-cut` and `city-restarts` free of violations on two new seeds each, under the checker without its excuses?
+
+## The runs
+
+Each ran once on 40 virtual machines of 8 cores, and none was selected for its speed. Servers had 16 of them, and 29 in `address-faults`. A *set* is the same machines. The generator's lag is its p99.
+The *halves* run is `peak` with the even servers cut off from the odd ones from 135 to 205 s. The checker is that of each build, and has had [no listed excuse](../../bugs/tests/ungranted-excuses.md) since set 2.
+
+| Set, build | Scenario, seed | Lag, ms | Violations |
+| --- | --- | --- | --- |
+| 1, 6ec4a3e9 | `peak-faults`, 30101 | 10 | **14.9 million**, with 24,202 wrongful leaves and 2 ghosts |
+| | Halves, 30102 | | No result: I set a start time that preceded the rooms' creation |
+| 2, 9d455338 | `address-faults`, 30103 | 12 | 0. The checker was at most 23 s behind |
+| | Halves, 30104 | 2 | **1,029**: 1,023 of P5 and 6 of P3, 6 to 10 s after the heal |
+| 3, 291d2ffc | `city-restarts`, 30105 | 3 | **161**: 83 of P8, 58 of P5, 8 of P3, and 12 of P2 that match an error of the checker |
+| 4, 20a22785 | `peak-faults`, 30106 | 3 | **20** missing keys, 11 s after the end of server 7's pause. Not traced |
+| | `city-restarts`, 30107 | 3 | **47,240** of P5 and P3, 10 to 19 s after the restart of all nodes |
+| 5, 8f68ab9c | `city-restarts`, 30108 | 3 | **1** missing key, 11 s after that restart. Not traced |
+| 6, e6a6a7b2 | `city-cut`, 30109 | 6 | **10,461** of `P3.member_missing`, 5 to 8 s after the heal |
+
+**Only the second question has the answer yes.**
+
+## What failed
+
+- **30101** had two failures. Server 0, with 17,600 devices on one node, needed 25 s for its resumes, because [light loss held its packet budget at the floor](../speed/resume-window.md).
+  Later the machine of three servers lost over half of its CPU time to its host, and [its devices' dials kept its network full](../failures/congestion-backoff.md) for the remaining 200 s. Neither recurred in 30106, whose machines were different.
+- **30104.** The examples are all devices of server 0. At the heal its machine lost 30 to 50% of its CPU time and retransmitted a tenth of its segments. The packet budget was at its floor of 17,600 a second, while the machine sent 70,000 to 95,000. What the others were is not measured.
+- **30105 and 30107** are in [the restart's entry](../speed/resume-window.md). 30107 had a loss signal that fired on healthy connections. In 30108, without it, half of the devices had resumed after 6.2 s, 99% after 8.0 and the last after 9.7. The machines differed too.
+- **30109.** The examples are the hall's devices on server 1, which lacked members whose joins had waited for the heal. The machine of its second node lost 37% of its CPU time, and retransmitted 11% of its segments in those seconds.
+  1,730 devices of that node redialled, and the server logged no overload. The rejoins after the lost uplink had no violation: half after 11.9 s, and the last after 19.3.
+
+30104 and 30109 look alike: a heal's burst of rosters and keys exceeds what a slowed machine's network carries, and TCP's backoff then delays some devices for seconds.
+An idle packet budget grows to its ceiling, so it does not pace the start of such a burst. That is inferred from the counters, and no fix was tried.
+
+## A wrong guess
+
+I took a run on two cores for proof that the budget left half of a limited link unused after a crash. Its generator was over 20 s late. On three cores the same limit passed in 7 s.

@@ -103,3 +103,5 @@ Release 0.4 and this code took turns on 32 cores.
 | Replay of 1,400 devices' log from memory, ms | 326, 341, 328 | 245, 255, 179 |
 
 The run without a figure had a generator 1.4 s late, and read 2,638 ms. `one-server` is slightly slower in each pair, which is not traced. The replay of 14,000 devices exceeded the time that it was given, in both builds.
+
+`leave-storm` took turns there too. Release 0.4 and db22dc23 each made 249,500 key deliveries. The lockout's p99 was 12.9, 12.9 and 12.9 s in 0.4, and 12.8, 12.8 and 12.9 s in db22dc23.
