@@ -70,18 +70,22 @@ export class DevicePublisher {
       const device = this.#findDevice(source);
       if (device) device.isSelected = false;
     };
-    this.#tracks = new LocalTracks(room, deselectTrack, () => this.#update(), reconnect);
-    room.localParticipant.on(ParticipantEvent.ParticipantPermissionsChanged, () => this.handleRightsChange());
     const followedTracks = new WeakSet<Track>();
+    const followProcessor = (track: LocalTrack) => {
+      const device = this.#findDevice(track.source);
+      if (!device || followedTracks.has(track)) return;
+      followedTracks.add(track);
+      const adoptProcessor = (processor: unknown) => {
+        if (!track.isUserProvided) device.processor = processor as CaptureOptions["processor"];
+      };
+      if (track !== device.track && track.getProcessor()) adoptProcessor(track.getProcessor());
+      track.on(TrackEvent.TrackProcessorUpdate, adoptProcessor);
+    };
+    this.#tracks = new LocalTracks(room, followProcessor, deselectTrack, () => this.#update(), reconnect);
+    room.localParticipant.on(ParticipantEvent.ParticipantPermissionsChanged, () => this.handleRightsChange());
     room.localParticipant.on(ParticipantEvent.LocalTrackPublished, ({ track }) => {
       track?.off(TrackEvent.Restarted, this.#adoptDeviceId).on(TrackEvent.Restarted, this.#adoptDeviceId);
       this.#adoptDeviceId(track);
-      const device = track && this.#findDevice(track.source);
-      if (!device || followedTracks.has(track)) return;
-      followedTracks.add(track);
-      track.on(TrackEvent.TrackProcessorUpdate, (processor) => {
-        if (!track.isUserProvided) device.processor = processor as CaptureOptions["processor"];
-      });
     });
     room.on(RoomEvent.ConnectionStateChanged, () => {
       this.#changeCount++;

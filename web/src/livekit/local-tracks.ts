@@ -68,10 +68,12 @@ export class LocalTracks {
   readonly #removePublication: Room["localParticipant"]["unpublishTrack"];
   #isClosed = false;
 
-  /** `onTurnOff` reports a track that the application has unpublished, or that was lost while muted.
+  /** `onAdd` reports the start of each publication.
+   * `onTurnOff` reports a track that the application has unpublished, or that was lost while muted.
    * `reconnect` must replace the connection to the SFU. */
   constructor(
     private readonly room: Room,
+    private readonly onAdd: (track: LocalTrack) => void,
     private readonly onTurnOff: (track: LocalTrack) => void,
     private readonly onChange: () => void,
     private readonly reconnect: () => void,
@@ -116,12 +118,13 @@ export class LocalTracks {
     track.source = options?.source ?? track.source;
     const [isRetained, wasProvided] = [this.getPhase(track) === "retained", track.isUserProvided];
     if (isRetained) options ??= this.#statesByTrack.get(track)?.options;
+    const replacesRetained = this.listTracks(track.source).some((other) => this.getPhase(other) === "retained");
     const state = this.#addTrack(track, options);
     try {
       return await this.#publishTrack(track, options);
     } catch (error) {
-      // The application's own call fails with the error, but it knows nothing of a republication.
-      if (isRetained || (isProvidedDevice(track) && !wasProvided)) state.phase = "retained";
+      // Without a retained track, the hardware would take the place of the one that the application had provided.
+      if (isProvidedDevice(track) && (replacesRetained || !wasProvided)) state.phase = "retained";
       else this.#statesByTrack.delete(track);
       throw error;
     } finally {
@@ -179,6 +182,7 @@ export class LocalTracks {
     const state: TrackState = { phase: "publishing", options };
     this.#statesByTrack.set(track, state);
     this.#endedTracks.delete(track);
+    this.onAdd(track);
     return state;
   }
 

@@ -174,6 +174,30 @@ const device = {
     await track.replaceTrack(canvas, true);
   },
 
+  /** Publishes a new canvas as the camera. */
+  async publishCanvas(): Promise<void> {
+    const [canvas] = (await captureCanvas()).getTracks();
+    if (!canvas) throw new Error("the canvas has no track");
+    providedCaptures.push(canvas);
+    await media.room.localParticipant.publishTrack(canvas, { source: Track.Source.Camera });
+  },
+
+  /** Publishes a track of the camera that has a processor already. */
+  async publishProcessedCamera(): Promise<void> {
+    selection.camera = "on";
+    const [track] = await media.room.localParticipant.createTracks({ video: true });
+    if (!track) throw new Error("the camera has no track");
+    await track.setProcessor({
+      name: "blur",
+      async init() {
+        Object.assign(this, { processedTrack: (await captureCanvas()).getTracks()[0] });
+      },
+      restart: () => Promise.resolve(),
+      destroy: () => Promise.resolve(),
+    });
+    await media.room.localParticipant.publishTrack(track);
+  },
+
   async selectAll(isOn: boolean, method?: Method): Promise<void> {
     await Promise.all([device.select("camera", isOn, method), device.select("microphone", isOn, method)]);
   },
@@ -278,6 +302,7 @@ const device = {
       (canvas) =>
         canvas === media.room.localParticipant.getTrackPublication(Track.Source.Camera)?.track?.mediaStreamTrack,
     ),
+    processorName: media.room.localParticipant.getTrackPublication(Track.Source.Camera)?.track?.getProcessor()?.name,
     violations: [...violations],
   }),
 

@@ -184,6 +184,29 @@ test("neither a new floor nor a reconnection sends what the application has with
   await call.waitUntilOff();
 });
 
+test("the hardware replaces no canvas after a refused publication", async (context) => {
+  const call = await startCall(context);
+  await call.speaker.replaceCamera();
+  await call.takeFloor();
+  await call.waitForStatus({ canPublish: false, isCanvasPublished: false });
+  await assert.rejects(call.speaker.publishCanvas(), /insufficient permissions/);
+  await call.giveFloor();
+  await call.waitForStatus({ isCanvasPublished: true });
+  await call.waitForMedia();
+});
+
+test("the camera keeps a processor that was set before its publication", async (context) => {
+  const call = await startCall(context);
+  await call.speaker.selectAll(false);
+  await call.waitUntilOff();
+  await call.speaker.publishProcessedCamera();
+  await call.speaker.selectAll(false);
+  await call.waitUntilOff();
+  await call.speaker.selectAll(true);
+  await call.waitForMedia();
+  assert.equal((await call.speaker.getStatus()).processorName, "blur");
+});
+
 test("each capture ends with a floor that is lost while the signalling is down", async (context) => {
   const call = await startCall(context);
   await call.speaker.shareScreen();
