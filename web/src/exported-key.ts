@@ -51,7 +51,13 @@ export function exportKey(sender: MembershipId, index: KeyIndex, secret: Bytes, 
 /** Returns a function that says whether `key`, which has just been received, is still valid. */
 export function createValidityCheck({ validUntilMs, validForMs }: KeyValidity): () => boolean {
   const importedAtMs = performance.now();
-  return () => Date.now() < validUntilMs && performance.now() - importedAtMs < validForMs;
+  return () => {
+    const remainingMs = validForMs - (performance.now() - importedAtMs);
+    const nowMs = Date.now();
+    // The deadline follows a backward step, since `performance.now()` would omit a later suspend.
+    validUntilMs = Math.min(validUntilMs, nowMs + remainingMs);
+    return nowMs < validUntilMs;
+  };
 }
 
 /** Encrypts one track until its key's validity ends. Pass each export to at most one FrameEncryptor, once. */

@@ -38,3 +38,4 @@
 | [excuses](excuses.md) | What counts as an overload, who dates a ban, and which excuses stay |
 | [excuses-review](excuses-review.md) | Each excuse of the checker with the sentence that grants it, and the changed tests |
 | [restart-and-slowness-review](restart-and-slowness-review.md) | Review of the resume window, slow loops and nodes, and faster relays, with a rolling upgrade and a rollback |
+| [browser-mute-review](browser-mute-review.md) | Review of mutes, provided tracks and clock steps in the TypeScript SDK |
