@@ -60,8 +60,12 @@ func (g GuestRows) FindLink(roomID, linkID string) (*pb.GuestLinkRecord, error) 
 	return findMessage(g.Store, encodeGuestLinkKey(roomID, linkID), &pb.GuestLinkRecord{})
 }
 
-// HasLinkTombstone reports whether the link with the room and ID of link was deleted.
+// HasLinkTombstone reports whether the link with the room and ID of link was deleted. A replay by release 0.4 leaves a tombstone
+// among the links of its room.
 func (g GuestRows) HasLinkTombstone(link *pb.GuestLinkRecord) (bool, error) {
+	if stored, err := g.FindLink(link.RoomId, link.LinkId); err != nil || stored != nil && IsLinkTombstone(stored) {
+		return err == nil, err
+	}
 	tombstone, err := g.FindLink(tombstoneNamespace+link.RoomId, link.LinkId)
 	return tombstone != nil, err
 }

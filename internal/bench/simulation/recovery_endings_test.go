@@ -1,12 +1,17 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -38,6 +43,54 @@ func TestRestoreAfterACompactionReturnsNoEndedLink(t *testing.T) {
 			f.Errorf("the links are %v with the error %v, expected only %s", listed.GetLinks(), err, kept.LinkId)
 		}
 	})
+}
+
+// storeTombstonesAsPreviousRelease leaves the rows of a replay by release 0.4, which takes a tombstone for a link of its room, and drops its reading.
+func storeTombstonesAsPreviousRelease(s *Server) error {
+	opened, err := store.Open(store.Options{Directory: s.identity.Config.DataDirectory, FS: s.files})
+	if err != nil {
+		return err
+	}
+	batch := opened.NewBatch()
+	deleted, _, err := store.GuestRows{Store: opened}.DeleteExpired(func() *store.Batch { return batch }, nil, 100, func(record proto.Message) bool {
+		link, isLink := record.(*pb.GuestLinkRecord)
+		return isLink && store.IsLinkTombstone(link)
+	})
+	if len(deleted) == 0 {
+		err = errors.Join(err, errors.New("the store has no tombstone"))
+	}
+	for _, record := range deleted {
+		tombstone := record.(*pb.GuestLinkRecord)
+		// CreatorId selects the key of a link. The field's second occurrence in the encoding clears it.
+		row := &pb.GuestLinkRecord{RoomId: tombstone.RoomId, LinkId: tombstone.LinkId, IsRevoked: true, CreatorId: "placeholder"}
+		number := row.ProtoReflect().Descriptor().Fields().ByName("creator_id").Number()
+		row.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, number, protowire.BytesType), ""))
+		batch.PutGuestLink(row)
+	}
+	return errors.Join(err, opened.Apply(batch), opened.Sync(), opened.Close())
+}
+
+// P1, P9: the compaction precedes or follows the first sweep after the second upgrade.
+func TestTombstoneOutlastsAReplayByThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{time.Minute, sweepDelay} {
+		t.Run(delay.String(), func(t *testing.T) {
+			simulateGuests(t, func(f guestFixture) {
+				revoked := f.createChairLink()
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				_, err := f.chair.Guests.RevokeGuestLink(f.Context(), &pb.RevokeGuestLinkRequest{RoomId: f.roomID, LinkId: revoked.LinkId})
+				f.requireNoError(err)
+				f.requireNoError(f.Servers[serverA].SetClockOffset(limits.GuestTokenLifetime))
+				time.Sleep(sweepDelay)
+				f.startCompaction() // It drops the revocation.
+				time.Sleep(time.Minute)
+				f.restartServer(serverA, storeTombstonesAsPreviousRelease)
+				time.Sleep(delay)
+				f.compactAndRestore()
+				f.requireRefusedLink(revoked, pb.DenialCause_DENIAL_CAUSE_LINK_EXPIRED)
+			})
+		})
+	}
 }
 
 // admitLocalAccount returns an account of serverA that a moderator has admitted to the locked room.

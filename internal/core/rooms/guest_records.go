@@ -170,7 +170,8 @@ func (g *GuestRecords) sweepExpired() {
 	deleted, next, err := g.getRows().DeleteExpired(t.GetWrites, g.sweepCursor, guestSweepRowCount, g.isObsolete)
 	t.CheckStore(err)
 	for _, record := range deleted {
-		if link, isLink := record.(*pb.GuestLinkRecord); isLink && !store.IsLinkTombstone(link) {
+		// A tombstone without a reading has passed through release 0.4, and its age is unknown.
+		if link, isLink := record.(*pb.GuestLinkRecord); isLink && (!store.IsLinkTombstone(link) || link.CreatedElapsedUs == 0) {
 			g.writeLink(g.newTombstone(link))
 		}
 	}

@@ -4,6 +4,7 @@
 - [A standby's second start served without saved bans](reused-standby-serves-without-bans.md)
 - [A server with an IPv4 and an IPv6 address could not restart during a cut](dual-stack-server-waits-in-a-cut.md)
 - [A restore returned a revoked link or an ended admission](restore-revives-a-revoked-link.md)
+- [A tombstone that release 0.4 had replayed was dropped after the next upgrade](rollback-drops-a-tombstone.md)
 - [A restart after `accept-loss` waited for the same mirror again](accepted-loss-forgotten.md)
 - [A server with new mirrors served an empty database](empty-restore.md)
 - [After a restore, a device was told that its user had been removed from the room](expiry-before-a-restored-join.md)
