@@ -20,6 +20,8 @@ const (
 	// The end of each outage raises the level too. Up to maxOutageLevel, lowLevelSpacing leaves time for a Join within limits.GracePeriod (P6).
 	maxOutageLevel  = 2
 	lowLevelSpacing = 3 * time.Second
+	// outageSilence without any packet reduces each wait to lowLevelSpacing. P6: the server may have lost its power, and its boot leaves time for a Join.
+	outageSilence = limits.GracePeriod
 	// maxCongestionLevel gives a mean spacing of 22 s. Devices then send fewer packets than their keep-alives would cost.
 	maxCongestionLevel = 4
 )
@@ -38,6 +40,8 @@ type congestionBackoff struct {
 	// dialledURLs has the URLs of the dials above level 0. The next one to any of them waits until earliestDialAt.
 	dialledURLs    []string
 	earliestDialAt clock.Time
+	// lastPacketAt is the time of the last frame or TCP connection.
+	lastDialAt, lastPacketAt clock.Time
 }
 
 // getEarliestDialTime returns zero for a URL that has had no dial in the congestion, since its node may have another path (P8).
@@ -47,7 +51,7 @@ func (b *congestionBackoff) getEarliestDialTime(serverURL string) clock.Time {
 	if !slices.Contains(b.dialledURLs, serverURL) {
 		return 0
 	}
-	return b.earliestDialAt
+	return min(b.earliestDialAt, max(b.lastPacketAt.Add(outageSilence), b.lastDialAt.Add(lowLevelSpacing)))
 }
 
 // recordDial postpones the next dial. A late frame alone postpones none, since the path may have just returned from an outage.
@@ -60,6 +64,7 @@ func (b *congestionBackoff) recordDial(dialled *connection, now clock.Time) {
 	if _, isUnanswered := b.unansweredSince[dialled.serverURL]; !isUnanswered {
 		b.unansweredSince[dialled.serverURL] = now
 	}
+	b.lastDialAt = now
 	b.postponeDial(dialled, now)
 }
 
@@ -70,7 +75,7 @@ func (b *congestionBackoff) recordTCPConnection(reached *connection, now clock.T
 		b.raiseLevel(now)
 		b.postponeDial(reached, now)
 	}
-	b.unansweredSince = nil
+	b.unansweredSince, b.lastPacketAt = nil, now
 }
 
 // postponeDial needs b.mutex.
@@ -94,7 +99,7 @@ func (b *congestionBackoff) postponeDial(dialled *connection, now clock.Time) {
 func (b *congestionBackoff) recordFrame(requestedAt, writtenAt, now clock.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.unansweredSince = nil
+	b.unansweredSince, b.lastPacketAt = nil, now
 	if requestedAt != 0 && now.Sub(requestedAt) < maxPromptAnswerDelay {
 		b.level, b.earliestDialAt, b.dialledURLs = 0, 0, nil
 	} else if now.Sub(writtenAt) > connectTimeout {

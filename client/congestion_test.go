@@ -42,6 +42,15 @@ func countDials(call *Call, connectDelay time.Duration) (dialCount, resetCount *
 	return dialCount, resetCount
 }
 
+// recordLateFrames keeps the path of call congested for duration, with frames that answer nothing.
+func recordLateFrames(call *Call, duration time.Duration) {
+	for ; duration > 0; duration -= limits.RedialInterval / 2 {
+		now := call.clock.Now()
+		call.connector.congestion.recordFrame(0, now.Add(-2*time.Second), now)
+		time.Sleep(limits.RedialInterval / 2)
+	}
+}
+
 func TestDialsOnACongestedPathAreRarerThanKeepAlives(t *testing.T) {
 	for _, nodeURLs := range [][]string{nil, {"https://node2.test", "https://node3.test"}} {
 		synctest.Test(t, func(t *testing.T) {
@@ -63,20 +72,21 @@ func TestDialsOnACongestedPathAreRarerThanKeepAlives(t *testing.T) {
 	}
 }
 
-// P6: each case ends in an outage, during which a server could start.
+// P6: each case without isLasting ends in an outage, during which a server could start.
 func TestOnlyRepeatedLateFramesSlowTheDials(t *testing.T) {
 	const late, prompt = 2 * time.Second, 100 * time.Millisecond
 	type answer struct{ delay, age time.Duration }
 	for name, test := range map[string]struct {
-		answers            []answer
-		isRefused          bool
-		minCount, maxCount int32
+		answers              []answer
+		isRefused, isLasting bool
+		minCount, maxCount   int32
 	}{
-		"slow server":     {[]answer{{late, prompt}, {late, prompt}, {late, prompt}}, false, 20, 21},
-		"two late frames": {[]answer{{late, late}, {late, late}}, false, 4, 4},
-		"congestion":      {[]answer{{late, late}, {late, late}, {late, late}, {late, late}}, false, 1, 1},
-		"past congestion": {[]answer{{late, late}, {late, late}, {late, late}, {prompt, prompt}}, false, 20, 21},
-		"restart":         {[]answer{{late, late}, {late, late}, {late, late}}, true, 10, 21},
+		"slow server":             {[]answer{{late, prompt}, {late, prompt}, {late, prompt}}, false, false, 20, 21},
+		"two late frames":         {[]answer{{late, late}, {late, late}}, false, false, 4, 4},
+		"congestion":              {[]answer{{late, late}, {late, late}, {late, late}, {late, late}}, false, true, 1, 1},
+		"outage after congestion": {[]answer{{late, late}, {late, late}, {late, late}, {late, late}}, false, false, 4, 4},
+		"past congestion":         {[]answer{{late, late}, {late, late}, {late, late}, {prompt, prompt}}, false, false, 20, 21},
+		"restart":                 {[]answer{{late, late}, {late, late}, {late, late}}, true, false, 10, 21},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			call := newOfflineCall(t)
@@ -96,7 +106,11 @@ func TestOnlyRepeatedLateFramesSlowTheDials(t *testing.T) {
 			}
 			active.serverURL = "https://a.test"
 			connector.activateConnection(active)
-			time.Sleep(silenceTimeout + 10*time.Second)
+			if duration := silenceTimeout + 10*time.Second; test.isLasting {
+				recordLateFrames(call, duration)
+			} else {
+				time.Sleep(duration)
+			}
 			if count := dialCount.Load(); count < test.minCount || count > test.maxCount {
 				t.Errorf("%s: there were %d dials in 10 s of silence, expected %d to %d", name, count, test.minCount, test.maxCount)
 			}
@@ -114,7 +128,7 @@ func TestCongestionDelaysNoFirstDialToAnotherNode(t *testing.T) {
 		call.connector.congestion.level, call.connector.congestion.raisedAt = maxCongestionLevel, call.clock.Now()
 		call.connection.serverURL = "https://a.test"
 		call.connector.activateConnection(call.connection)
-		time.Sleep(silenceTimeout + 10*time.Second)
+		recordLateFrames(call, silenceTimeout+10*time.Second)
 		if count := dialCount.Load(); count != 2 {
 			t.Errorf("there were %d dials in 10 s of silence, expected one to each of the 2 other nodes", count)
 		}

@@ -9,6 +9,6 @@ the server saw no retransmission within 0.3 s and kept its rate. And the floor o
 
 **Fix.** [Both SDKs back off on a congested path, the server counts overdue acknowledgements, and a heavy loss lowers the floor](../../decisions/failures/congestion-backoff.md).
 
-**Cost.** A device that has been on a congested path for 7 s or more can return up to 33 s after the congestion's end, if its old connection is gone.
+**Cost.** A device that has been on a congested path for 7 s or more can return up to 9 s after the congestion's end, if its old connection is gone.
 
 **Tests.** `client/congestion_test.go`, `web/test/unit/congestion.test.ts`, `TestLastingHeavyLossTakesTheRateBelowTheFloorUntilItEnds`, `TestOverdueAcknowledgementIsALossOnlyOnAShortPath`.

@@ -76,3 +76,4 @@
 - [After `stopSpeaking`, a speaker was heard until the page's task ended](mute-waits-for-the-page-thread.md)
 - [An unmute sent up to 500 ms of sound from before it](unmute-sends-earlier-frames.md)
 - [A forward step of the wall clock lost frames in the TypeScript SDK](clock-step-loses-frames.md)
+- [The backoff of a congestion outlasted a power loss of the server](backoff-outlasts-a-power-loss.md)

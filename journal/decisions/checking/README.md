@@ -40,3 +40,4 @@
 | [restart-and-slowness-review](restart-and-slowness-review.md) | Review of the resume window, slow loops and nodes, and faster relays, with a rolling upgrade and a rollback |
 | [browser-mute-review](browser-mute-review.md) | Review of mutes, provided tracks and clock steps in the TypeScript SDK |
 | [old-copies-review](old-copies-review.md) | Review of tombstones, standbys, exports and erased invitations, with the rollback to 0.4 |
+| [dial-review](dial-review.md) | Review of the congestion backoff, slow paths, dials through voters, the resume reserve and shared OIDC keys |

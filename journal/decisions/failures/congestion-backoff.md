@@ -19,7 +19,7 @@ Behind the queue, 70% of the delivered packets were SYNs, their answers and the 
 **Invariant.** On a path that keeps delivering late and never promptly, a device dials more rarely than it sends keep-alives.
 
 P6 needs a dial every 0.5 s while nothing arrives, so silence cannot start a backoff. A late answer cannot either, since a slow server causes it. A frame that is old on arrival and a late TCP handshake show the path itself, and the promises do not count
-such a device as connected. Each outage's end causes one such event, so the long waits begin at the third. The [exact rules](../../../client/README.md#congestion) are in both SDKs. A browser sees no TCP handshake, so one that receives no frame for a minute returns to its usual schedule.
+such a device as connected. Each outage's end causes one such event, so the long waits begin at the third. The [exact rules](../../../client/README.md#congestion) are in both SDKs. [The long waits end after 9 s without any packet](../../bugs/sdks/backoff-outlasts-a-power-loss.md). A browser sees no TCP handshake, so one that receives no frame for a minute returns to its usual schedule.
 
 A replaced connection is reset, and the listener repeats a SYN-ACK twice instead of five times. Those were not measured alone.
 
