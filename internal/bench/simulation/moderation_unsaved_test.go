@@ -370,9 +370,13 @@ func (f *restrictionFixture) requireRemainingUses(expected int) {
 
 func TestLimitedLinkIssuesTokensOnlyForSavedUses(t *testing.T) {
 	for name, fault := range map[string]func(*restrictionFixture){
-		"cut":                     func(*restrictionFixture) {},
-		"power loss":              func(f *restrictionFixture) { f.restartServer(serverA, nil) },
-		"snapshot during the cut": func(f *restrictionFixture) { f.restartServer(serverA, restoreFirstCopy) },
+		"cut":        func(*restrictionFixture) {},
+		"power loss": func(f *restrictionFixture) { f.restartServer(serverA, nil) },
+		"snapshot during the cut": func(f *restrictionFixture) {
+			// The mirrors must first close the silent links. A use that reaches one counts after a restore, since its token may have been issued.
+			time.Sleep(5 * time.Second)
+			f.restartServer(serverA, restoreFirstCopy)
+		},
 		"wipe after the cut": func(f *restrictionFixture) {
 			f.Network.HealAll()
 			time.Sleep(20 * time.Second)

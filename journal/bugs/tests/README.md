@@ -18,3 +18,4 @@
 - [The driver saw only the first of several equal retry hints](repeated-hints-are-not-seen.md)
 - [The checker judged a cut by the roster after its heal](checker-backdates-a-returned-member.md)
 - [The race detector failed on fixtures, and never saw production socket I/O](races-in-fixtures.md)
+- [A test's unsaved uses sometimes reached a mirror](unsaved-uses-reach-a-mirror.md)
