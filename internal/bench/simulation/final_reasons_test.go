@@ -103,7 +103,7 @@ func TestRevokedExclusionEndsTheMembershipAndNotTheStay(t *testing.T) {
 					f.requireFinalReason(id, serverB, serverC)
 					f.Network.HealAll()
 					// The SDK ignores the return of a leaver, so the observer cannot show a brief one.
-					for healedAt := time.Now(); time.Since(healedAt) < 15*time.Second; time.Sleep(50 * time.Millisecond) {
+					for healedAt := time.Now(); time.Since(healedAt) < 2*limits.ConvergenceTimeout; time.Sleep(50 * time.Millisecond) {
 						if f.readMembershipState(serverB, id).IsListed || f.readMembershipState(serverC, id).IsListed {
 							f.Fatalf("%v after the heal, the membership is listed again", time.Since(healedAt))
 						}
@@ -171,7 +171,7 @@ func TestReversedExclusionReturnsNeitherAGuestNorItsAdmission(t *testing.T) {
 					if f.Network.HealAll(); fault == "restart" {
 						f.requireNoError(f.Servers[serverB].Start())
 					}
-					time.Sleep(15 * time.Second)
+					time.Sleep(2 * limits.ConvergenceTimeout)
 					f.requireFinalReason(id, serverA, serverB)
 					if state := visit.GetState(); state.Phase != client.Ended {
 						f.Errorf("the guest has the state %+v, expected its end", state)

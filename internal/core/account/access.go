@@ -74,7 +74,7 @@ func (t *Table) ReplayAccessRule(replayed *pb.AccessRule) {
 	key := accessKey{replayed.UserId, replayed.DeviceId}
 	current := t.accessRules[key]
 	history, replayedHistory := decodeAccessHistory(current), decodeAccessHistory(replayed)
-	mergedHistory := history.mergeHistory(replayedHistory)
+	mergedHistory := t.olderBranches.mergeHistories(key, history, replayedHistory)
 	merged := mergedHistory.encodeRule(key)
 	if proto.Equal(merged, history.encodeRule(key)) {
 		return
@@ -94,6 +94,7 @@ func (t *Table) MarkReplayed() {
 		t.logAccessRule(t.accessRules[key])
 	}
 	clear(t.unloggedKeys)
+	clear(t.olderBranches)
 }
 
 // isLocalDecisionLater reports whether a request decided current, which may be nil, after the store had lost replayed. Otherwise

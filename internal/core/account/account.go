@@ -22,7 +22,8 @@ type Table struct {
 	options     Options
 	accessRules map[accessKey]*pb.AccessRule
 	// unloggedKeys has the rules for MarkReplayed.
-	unloggedKeys map[accessKey]bool
+	unloggedKeys  map[accessKey]bool
+	olderBranches olderBranches
 	// roomCountBounds has an upper bound of the rooms of each user who has joined one since ClearRoomCounts.
 	roomCountBounds map[string]int
 	// suspendedWriteCounts has the number of writes that this run has recorded for each suspended user.
@@ -32,7 +33,7 @@ type Table struct {
 // New returns a Table that enforces rules, the stored access rules.
 func New(options Options, rules []*pb.AccessRule) *Table {
 	t := &Table{
-		options: options, unloggedKeys: make(map[accessKey]bool), accessRules: make(map[accessKey]*pb.AccessRule),
+		options: options, unloggedKeys: make(map[accessKey]bool), olderBranches: make(olderBranches), accessRules: make(map[accessKey]*pb.AccessRule),
 		roomCountBounds: make(map[string]int), suspendedWriteCounts: make(map[string]int),
 	}
 	for _, rule := range rules {

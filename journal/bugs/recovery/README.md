@@ -51,3 +51,4 @@
 - [Dials and a refill congested a thin link](dials-congest-a-thin-link.md)
 - [A reconnected mirror stayed behind, and receipts were not mirrored](reconnected-mirror-stays-behind.md)
 - [A panic in the load of a join's room ended the process](panic-in-a-prefetched-load.md)
+- [A lost suspension outlasted a reinstatement after a restore](first-rule-hides-a-lost-suspension.md)
