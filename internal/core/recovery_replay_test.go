@@ -105,6 +105,23 @@ func TestReplayedReinstatementLiftsTheSuspensionThatItReplaced(t *testing.T) {
 	}
 }
 
+// The second rule is the first of a restored run, so only the third has the acknowledged depth that replaces the first.
+func TestReplayedReinstatementReplacesASuspensionFromBeforeARestore(t *testing.T) {
+	const restoredDepth = 1 << 40
+	record := &pb.LogRecord{AccessRules: []*pb.AccessRule{
+		{UserId: "@u:a", IsDenied: true, Revision: 9000, DenialIds: []int64{9000}, ReplacedThroughId: new(int64), LogDepth: 1},
+		{UserId: "@u:a", IsDenied: true, Revision: 1000, DenialIds: []int64{1000}, ReplacedThroughId: new(int64), LogDepth: restoredDepth, AcknowledgedLogDepth: new(uint64)},
+		{UserId: "@u:a", Revision: 2000, ReplacedIds: []int64{1000, 2000}, ReplacedThroughId: new(int64), LogDepth: restoredDepth},
+	}}
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		f.startCall(abc[:1])
+		if a.replayLate(wire.Encode(record)); a.isAnyAccessDenied() {
+			t.Error("the suspension from before the restore is in force")
+		}
+	})
+}
+
 func (s *testServer) isAnyAccessDenied() bool {
 	return len(must(s.engine.ListDenials(context.Background()))) > 0
 }

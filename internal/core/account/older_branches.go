@@ -1,7 +1,8 @@
 package account
 
 // olderBranches has the histories that a replay has merged with a rule that follows a restore, but is not acknowledged.
-// The union has that rule's depth, so it no longer shows which of its denials precede the restore.
+// The union has that rule's depth, so it no longer shows which of its denials precede the restore. Each history has only its depth
+// and its denials: its replaced IDs could fill maxReplacedIDCount, which replaces every denial with a lower ID.
 type olderBranches map[accessKey][]accessHistory
 
 // mergeHistories returns the union of current and replayed, in which replayed has also been applied to each older branch of key.
@@ -14,7 +15,7 @@ func (b olderBranches) mergeHistories(key accessKey, current, replayed accessHis
 	for _, pair := range [][2]accessHistory{{current, replayed}, {replayed, current}} {
 		older, later := pair[0], pair[1]
 		if len(older.denialIDs) > 0 && hasRestoreBetween(older.logDepth, later.logDepth) && !hasRestoreBetween(older.logDepth, later.acknowledgedDepth) {
-			b[key] = append(b[key], older)
+			b[key] = append(b[key], accessHistory{logDepth: older.logDepth, denialIDs: older.denialIDs})
 		}
 	}
 	return current.mergeHistory(replayed)

@@ -33,3 +33,20 @@ func TestReinstatementAfterAnUnacknowledgedRuleReplacesOnlyOlderBranches(t *test
 		}
 	}
 }
+
+// The replaced IDs of both branches together exceed maxReplacedIDCount, and the concurrent denial has the lowest ID.
+func TestLongOlderBranchReplacesNoConcurrentDenial(t *testing.T) {
+	const restoredDepth = 1 << 40
+	lost, acknowledged := accessHistory{logDepth: 1, acknowledgedDepth: 1}, accessHistory{logDepth: restoredDepth, acknowledgedDepth: restoredDepth}
+	for index := range int64(600) {
+		lost, acknowledged = lost.addDecision(true, 10_000+index), acknowledged.addDecision(false, 20_000+index)
+	}
+	concurrent := accessHistory{logDepth: restoredDepth}.addDecision(true, 5000)
+	branches, merged := olderBranches{}, accessHistory{}
+	for _, rule := range []accessHistory{lost, concurrent, acknowledged} {
+		merged = branches.mergeHistories(accessKey{}, merged, rule)
+	}
+	if !slices.Equal(merged.denialIDs, concurrent.denialIDs) {
+		t.Errorf("the denials are %v, expected %v", merged.denialIDs, concurrent.denialIDs)
+	}
+}

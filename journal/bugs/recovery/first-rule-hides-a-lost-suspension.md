@@ -9,4 +9,7 @@ Their union had the newer depth, so the acknowledged reinstatement no longer rec
 
 **Fix.** A replay remembers such older branches, and applies each later rule to them too. A reinstatement that arrives in a later replay still leaves the suspension in force.
 
-**Test.** `TestReinstatementAfterAnUnacknowledgedRuleReplacesOnlyOlderBranches`. The first test then passed 32 of 32 runs.
+**A regression,** found by a model acting as reviewer. The first fix kept each older branch whole. With 600 decisions on one user on each side of a restore, the union had over 1,024 replaced IDs,
+and its bound then lifted a concurrent suspension. A branch now keeps only its depth and its denials.
+
+**Tests.** `TestLongOlderBranchReplacesNoConcurrentDenial`, `TestReplayedReinstatementReplacesASuspensionFromBeforeARestore` and `TestReinstatementAfterAnUnacknowledgedRuleReplacesOnlyOlderBranches`. The test that found the bug then passed 32 of 32 runs.
