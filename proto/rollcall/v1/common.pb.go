@@ -267,7 +267,7 @@ type Error struct {
 	// The details of FORBIDDEN, if the user or the device may not join.
 	Denial *Denial `protobuf:"bytes,4,opt,name=denial,proto3" json:"denial,omitempty"`
 	// Set with UNAVAILABLE if a restriction is in force on this server, but too few mirrors have it. Repeat the request until it succeeds.
-	// RedeemGuestLink sets it if it cannot save the use of a link with max_uses, and has then used nothing.
+	// RedeemGuestLink sets it if it cannot save the use of a link with max_uses, and has then issued no token.
 	UnsavedReceipt *Receipt `protobuf:"bytes,120,opt,name=unsaved_receipt,json=unsavedReceipt,proto3" json:"unsaved_receipt,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -72,7 +72,7 @@ export type Error = Message<"rollcall.v1.Error"> & {
 
   /**
    * Set with UNAVAILABLE if a restriction is in force on this server, but too few mirrors have it. Repeat the request until it succeeds.
-   * RedeemGuestLink sets it if it cannot save the use of a link with max_uses, and has then used nothing.
+   * RedeemGuestLink sets it if it cannot save the use of a link with max_uses, and has then issued no token.
    *
    * @generated from field: rollcall.v1.Receipt unsaved_receipt = 120;
    */
