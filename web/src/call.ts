@@ -548,7 +548,7 @@ export class Call {
   }
 
   /**
-   * Follows a suspend or a forward step of the wall clock, if there was one. Both expire the own key, which a keep-alive's
+   * Follows a suspend or a step of the wall clock, if there was one. Both expire the own key, which a keep-alive's
    * answer renews, and the exports of superseded keys.
    */
   #handleSuspend(): void {
@@ -558,6 +558,8 @@ export class Call {
     this.#suspendedTime = suspendedTime;
     const ring = this.#getActiveMembership()?.ring;
     if (ring?.isSender) this.#session.transport.requestKeepAlive();
+    // An engine may have imported its key after the step, and so not have seen it.
+    if (this.#publishedKey) this.#events.emit("senderKey", undefined);
     for (const { id } of ring?.receiver.listSenders() ?? []) this.#events.emit("receiverKey", id);
   }
 

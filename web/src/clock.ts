@@ -17,17 +17,42 @@ export const second = 1_000_000;
 const startTime = 3_600 * second;
 /** Browsers round each system clock to as much as 100 ms, so their difference swings by up to twice that. */
 const maxRoundingSwingMs = 250;
+/** A key is valid for 1 s less than P4 allows, so a smaller step needs no reaction. */
+export const minClockStepMs = 750;
+/** Exceeds the validity of every key and confirmation. */
+const unknownSuspendMs = 15_000;
+
+const readWallOffsetMs = () => Date.now() - performance.now();
+
+/**
+ * Notices when the two system clocks have advanced by different amounts. A script sees only the sum of a suspend and a
+ * step of the wall clock, so any such difference can hide a suspend of any length.
+ */
+export class ClockStepDetector {
+  #wallOffsetMs = readWallOffsetMs();
+
+  /** Returns whether there was a step since the last call. `wallOffsetMs` is `Date.now() - performance.now()`. */
+  detectStep(wallOffsetMs = readWallOffsetMs()): boolean {
+    const previousMs = this.#wallOffsetMs;
+    const isStep = (offsetMs: number) => Math.abs(offsetMs - previousMs) >= minClockStepMs;
+    // The thread may have paused between its readings of the two clocks.
+    this.#wallOffsetMs = isStep(wallOffsetMs) ? readWallOffsetMs() : wallOffsetMs;
+    return isStep(this.#wallOffsetMs);
+  }
+}
 
 /**
  * The clock of a browser or Node.
  *
  * On most systems `performance.now()` stops during a suspend, and `Date.now()` can be set. So every
- * forward step of the wall clock counts as a suspend, and backward steps are ignored. A false suspend
- * mutes a sender for a round trip; see docs/known-issues.md. Steps are measured from the greatest
- * difference between the clocks so far, so that a swing from rounding counts once and not each time.
+ * forward step of the wall clock counts as a suspend, and a step in either direction that ClockStepDetector
+ * reports as one of at least `unknownSuspendMs`. A false suspend mutes a sender for a round trip; see
+ * docs/known-issues.md. Small steps are measured from the greatest difference between the clocks so far, so
+ * that a swing from rounding counts once and not each time.
  */
 export class SystemClock implements Clock {
-  #wallOffsetMs = Date.now() - performance.now();
+  readonly #stepDetector = new ClockStepDetector();
+  #wallOffsetMs = readWallOffsetMs();
   #suspendedMs = 0;
 
   constructor() {
@@ -36,11 +61,10 @@ export class SystemClock implements Clock {
 
   getTime(): number {
     const activeMs = performance.now();
-    const stepMs = Date.now() - activeMs - this.#wallOffsetMs;
-    if (stepMs > 0 || stepMs < -maxRoundingSwingMs) {
-      this.#wallOffsetMs += stepMs;
-      this.#suspendedMs += Math.max(stepMs, 0);
-    }
+    const wallOffsetMs = Date.now() - activeMs;
+    const stepMs = wallOffsetMs - this.#wallOffsetMs;
+    if (stepMs > 0 || stepMs < -maxRoundingSwingMs) this.#wallOffsetMs = wallOffsetMs;
+    this.#suspendedMs += Math.max(stepMs, this.#stepDetector.detectStep(wallOffsetMs) ? unknownSuspendMs : 0);
     return startTime + Math.floor((activeMs + this.#suspendedMs) * millisecond);
   }
 

@@ -2,7 +2,7 @@
 
 import { bindMethods } from "./bind.js";
 import { type Bytes, concatBytes, copyBytes, emptyBytes } from "./bytes.js";
-import { millisecond } from "./clock.js";
+import { ClockStepDetector, millisecond, minClockStepMs } from "./clock.js";
 import { FrameError } from "./errors.js";
 import { encodeMembershipId, type MembershipId } from "./identity.js";
 import { getGeneration, getTrack, type KeyIndex, MediaKey } from "./keyring/media-key.js";
@@ -60,6 +60,13 @@ export function createValidityCheck({ validUntilMs, validForMs }: KeyValidity): 
   };
 }
 
+/** Like `createValidityCheck`, but a step of the wall clock since the export ends the validity: it can hide a suspend (P4). */
+export function createSenderValidityCheck(key: KeyValidity): () => boolean {
+  const [isValid, stepDetector] = [createValidityCheck(key), new ClockStepDetector()];
+  let hasStepped = key.validUntilMs - key.validForMs - Date.now() >= minClockStepMs;
+  return () => !(hasStepped ||= stepDetector.detectStep()) && isValid();
+}
+
 /** Encrypts one track until its key's validity ends. Pass each export to at most one FrameEncryptor, once. */
 export class FrameEncryptor {
   #current: ReturnType<typeof importSenderKey>;
@@ -115,7 +122,7 @@ function importSenderKey(key: ExportedSenderKey) {
     exported: { sender: key.sender, index: key.index, firstCounter: key.firstCounter },
     key: new MediaKey(key.index, Promise.resolve(copyBytes(key.secret))),
     sender: encodeMembershipId(key.sender),
-    isValid: createValidityCheck(key),
+    isValid: createSenderValidityCheck(key),
   };
 }
 

@@ -72,7 +72,8 @@
 - [With LiveKit, a new floor or a reconnection published the hardware that the application had withheld](livekit-reconnection-publishes-the-hardware.md)
 - [With LiveKit, a refused publication put the camera in place of a canvas](livekit-refused-publication-selects-the-hardware.md)
 - [With LiveKit, a processor that was set before the publication was dropped](livekit-published-processor-is-dropped.md)
-- [A backward step of the wall clock hid a suspend from an exported key](backward-step-hides-a-suspend.md)
+- [A backward step of the wall clock hid a suspend from a TypeScript sender](backward-step-hides-a-suspend.md)
+- [With LiveKit, a switch of the device put the camera in place of a canvas](livekit-switch-replaces-a-canvas.md)
 - [After `stopSpeaking`, a speaker was heard until the page's task ended](mute-waits-for-the-page-thread.md)
 - [An unmute sent up to 500 ms of sound from before it](unmute-sends-earlier-frames.md)
 - [A forward step of the wall clock lost frames in the TypeScript SDK](clock-step-loses-frames.md)

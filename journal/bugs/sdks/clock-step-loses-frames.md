@@ -9,6 +9,6 @@
 **Fix.** Superseded generations and replay gaps age by the active time. No promise needs a suspend counted there: the newest generation has no expiry at all.
 After a step, the call sends a keep-alive at once, and has the received keys exported again. The receiver now fails no frame, and the sender is muted for 44 to 50 ms in the same script.
 
-**Still open.** That round trip, [which has no fix](../../../docs/known-issues.md#a-forward-step-of-a-browsers-wall-clock). Node's `os.uptime` could tell a step from a suspend on Linux, but no browser has it. The Go SDK reads a clock that counts suspends.
+**Still open.** That round trip, [which has no fix](../../../docs/known-issues.md#a-step-of-a-browsers-wall-clock). Node's `os.uptime` could tell a step from a suspend on Linux, but no browser has it. The Go SDK reads a clock that counts suspends.
 
 **Tests.** `web/test/unit/key-ring.test.ts`, `web/test/unit/mute.test.ts`, and the expected failure `test/known-issues/clock-step-mutes-a-sender`.

@@ -5,7 +5,7 @@
 
 import { type Bytes, concatBytes } from "../bytes.js";
 import { FrameError } from "../errors.js";
-import { createValidityCheck, type ExportedKey } from "../exported-key.js";
+import { createSenderValidityCheck, createValidityCheck, type ExportedKey } from "../exported-key.js";
 import { createKeyIndex, getGeneration, getStep, MediaKey } from "../keyring/media-key.js";
 import { encodeHeader, tagSize } from "../sframe.js";
 import { createPrefixLayout, type FrameLayout, sframeLayouts } from "../webrtc/codecs.js";
@@ -58,7 +58,7 @@ function parseCiphertext(data: Bytes) {
 
 function importSenderKey(key: ExportedKey) {
   const slot = (getGeneration(key.index) % generationCount) * stepCount + getStep(key.index);
-  return { slot, cryptoKey: deriveKey(key.secret), isValid: createValidityCheck(key) };
+  return { slot, cryptoKey: deriveKey(key.secret), isValid: createSenderValidityCheck(key) };
 }
 
 class LiveKitEncryptor implements Encryptor {

@@ -98,9 +98,18 @@ export function guardTrack(track: LocalTrack): void {
   // LiveKit leaves the hardware open when the application replaces it with a track of its own, and forgets it.
   const replacedCaptures: MediaStreamTrack[] = [];
   const [replaceTrack, stop] = [track.replaceTrack.bind(track), track.stop.bind(track)];
+  let lastReplacement: Promise<unknown> | undefined;
   track.replaceTrack = (replacement, options) => {
     if (!track.isUserProvided) replacedCaptures.push(getSourceTrack(track));
-    return replaceTrack(replacement, options as boolean | undefined);
+    const result = replaceTrack(replacement, options as boolean | undefined);
+    lastReplacement = result.catch(() => undefined);
+    return result;
+  };
+  // `switchActiveDevice` calls this for each camera or microphone, and LiveKit calls that when the devices change.
+  const setDeviceId = track.setDeviceId.bind(track);
+  track.setDeviceId = async (deviceId) => {
+    if (lastReplacement) await lastReplacement;
+    return !track.isUserProvided && setDeviceId(deviceId);
   };
   track.stop = () => {
     state.isInterrupted = false;

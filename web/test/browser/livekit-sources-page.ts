@@ -67,6 +67,21 @@ const sources = {
     return { flows, requestCount };
   },
 
+  /** Returns whether the canvas is still sent after the switch, and how often that has requested the hardware. */
+  async switchCameraUnderCanvas(method: "publish" | "replace") {
+    const { localParticipant } = room;
+    const { track } = captureCanvas();
+    const camera = (await mediaDevices.enumerateDevices()).find(({ kind }) => kind === "videoinput");
+    const publication = await (method === "publish"
+      ? localParticipant.publishTrack(track, { source: Camera })
+      : localParticipant.setCameraEnabled(true));
+    requestCount = 0;
+    const replacement = method === "replace" ? publication?.track?.replaceTrack(track) : undefined;
+    const isSwitched = await room.switchActiveDevice("videoinput", camera?.deviceId ?? "");
+    await replacement;
+    return { isSwitched, isCanvasSent: isFlowing(track) && publication?.track?.sender?.track === track, requestCount };
+  },
+
   /** Returns whether a MediaStreamTrack flows when its publication has settled. */
   async interruptPublication(method: "mute" | "leave"): Promise<boolean> {
     const { track } = captureCanvas();

@@ -44,6 +44,13 @@ test("the camera does not replace a canvas that is turned off and on", async (co
   assert.deepEqual(await (await joinCall(context)).toggleCanvas(), { flows: [false, true], requestCount: 0 });
 });
 
+for (const method of ["publish", "replace"] as const) {
+  test(`switchActiveDevice keeps a canvas that ${method}Track has provided`, async (context) => {
+    const expected = { isSwitched: false, isCanvasSent: true, requestCount: 0 };
+    assert.deepEqual(await (await joinCall(context)).switchCameraUnderCanvas(method), expected);
+  });
+}
+
 for (const method of ["mute", "leave"] as const) {
   test(`a ${method} reaches a MediaStreamTrack whose publication is pending`, async (context) => {
     assert.equal(await (await joinCall(context)).interruptPublication(method), false);
