@@ -6,13 +6,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 
 	"github.com/rollcall/rollcall/internal/platform/localsocket"
 )
-
-// maxLocalConnectionCount keeps the users of this machine from taking the descriptors that are reserved for the store.
-const maxLocalConnectionCount = 64
 
 // serveLocalCommands answers the commands of this machine with handler until ctx ends. They need the same tokens as on
 // the device listener, but no certificate, and no slot among its connections or handshakes.
@@ -24,15 +20,9 @@ func (g *Gateway) serveLocalCommands(ctx context.Context, handler http.Handler) 
 		}
 		return
 	}
-	var connectionCount atomic.Int64
+	connections := &localConnectionTable{getUser: localsocket.GetPeerUser}
 	server := &http.Server{
-		ConnState: func(socket net.Conn, state http.ConnState) {
-			if state == http.StateClosed || state == http.StateHijacked {
-				connectionCount.Add(-1)
-			} else if state == http.StateNew && connectionCount.Add(1) > maxLocalConnectionCount {
-				socket.Close()
-			}
-		},
+		ConnState:         connections.observeState,
 		ReadHeaderTimeout: helloTimeout,
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },

@@ -24,26 +24,35 @@ func Dial(ctx context.Context, name, ownedPath string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkPeer(socket.(*net.UnixConn), ownedPath); err != nil {
+	if err := checkPeer(socket, ownedPath); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
 	return socket, nil
 }
 
-func checkPeer(socket *net.UnixConn, ownedPath string) error {
-	raw, err := socket.SyscallConn()
+// GetPeerUser returns the user of the process at the other end of socket, which is from Dial or from a listener of Listen.
+func GetPeerUser(socket net.Conn) (User, error) {
+	raw, err := socket.(*net.UnixConn).SyscallConn()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var peer *syscall.Ucred
 	controlError := raw.Control(func(descriptor uintptr) {
 		peer, err = syscall.GetsockoptUcred(int(descriptor), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
 	})
-	if err := errors.Join(controlError, err); err != nil || peer.Uid == 0 || int(peer.Uid) == os.Geteuid() {
+	if err := errors.Join(controlError, err); err != nil {
+		return 0, err
+	}
+	return User(peer.Uid), nil
+}
+
+func checkPeer(socket net.Conn, ownedPath string) error {
+	peer, err := GetPeerUser(socket)
+	if err != nil || peer.IsPrivileged() {
 		return err
 	}
-	if info, err := os.Stat(ownedPath); err != nil || info.Sys().(*syscall.Stat_t).Uid != peer.Uid {
-		return fmt.Errorf("the local socket belongs to user %d, who does not own %s", peer.Uid, ownedPath)
+	if info, err := os.Stat(ownedPath); err != nil || User(info.Sys().(*syscall.Stat_t).Uid) != peer {
+		return fmt.Errorf("the local socket belongs to user %d, who does not own %s", peer, ownedPath)
 	}
 	return nil
 }

@@ -22,3 +22,4 @@
 - [Attendance took a short restart for an outage, and missed three other outages](attendance-misjudges-an-outage.md)
 - [`token` waited for a paused server, and guessed the account of a stopped one](token-depends-on-the-server.md)
 - [A past attendee could not be suspended beside a member in another case](past-attendee-cannot-be-suspended.md)
+- [A local user blocked the operator's commands](local-user-blocks-commands.md)

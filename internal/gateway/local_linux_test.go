@@ -1,10 +1,7 @@
-//go:build knownissues
-
 package gateway
 
 import (
 	"bufio"
-	"flag"
 	"io"
 	"net"
 	"net/http"
@@ -13,8 +10,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/platform/localsocket"
 )
-
-var omitsTrigger = flag.Bool("omit-trigger", false, "leave out the trigger of each known issue that supports it, whose test must then pass")
 
 // The idle connections have sent no token, and any user of the machine may open them.
 func TestIdleConnectionsDoNotBlockTheLocalSocket(t *testing.T) {
@@ -35,10 +30,8 @@ func TestIdleConnectionsDoNotBlockTheLocalSocket(t *testing.T) {
 			}
 		}
 	}
-	if !*omitsTrigger {
-		for range maxLocalConnectionCount {
-			dial()
-		}
+	for range maxLocalConnectionCount {
+		dial()
 	}
 	command := dial()
 	_, _ = io.WriteString(command, formatHealthRequest("")) // The read reports a closed socket.
