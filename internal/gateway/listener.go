@@ -107,11 +107,7 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 	if l.isAbandoned(socket) {
 		return errAbandoned
 	}
-	hasPriority := first.hasMark
-	if !first.hasMark {
-		first.account, hasPriority = l.memberAddresses.admitConnection(getSourceAddress(socket), l.options.Clock.Now())
-	}
-	if hasPriority && l.marks.admitConnection(first.account, first.hasMark, l.options.Clock.Now()) {
+	if account, hasPriority := l.admitWithPriority(first, getSourceAddress(socket)); hasPriority {
 		// Operators read this counter to see that marks reach the server, so priority by address is excluded.
 		if first.hasMark {
 			l.metrics.markedConnections.Inc()
@@ -122,7 +118,7 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 		l.options.Budget.AddResumeHandshakes(-1)
 		// After a restart, handshakes are the only writes whose losses can be seen.
 		if counted, hasCounters := socket.(budget.Socket); hasCounters && err == nil {
-			l.options.Budget.ObserveWrite(string(first.account[:]), counted, l.options.Clock.Now())
+			l.options.Budget.ObserveWrite(string(account[:]), counted, l.options.Clock.Now())
 		}
 		return err
 	}
@@ -138,6 +134,16 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 		}
 	}
 	return err
+}
+
+// admitWithPriority counts a connection from address toward the account of its mark or of that address, or reports false.
+func (l *admissionListener) admitWithPriority(first firstInput, address string) (account accountDigest, isAdmitted bool) {
+	now := l.options.Clock.Now()
+	if first.hasMark {
+		return accountDigest(first.mark.digest[:]), l.marks.admitMarked(first.mark, address, now)
+	}
+	account, isAdmitted = l.memberAddresses.admitConnection(address, now)
+	return account, isAdmitted && l.marks.admitUnmarked(account, now)
 }
 
 // sendOverloadNotice first reads the input, because a close with unread input is a reset, which can discard the notice.
@@ -201,8 +207,7 @@ func (l *admissionListener) isAbandoned(socket net.Conn) bool {
 
 // firstInput is what the first bytes of a connection show.
 type firstInput struct {
-	// account is that of a valid mark.
-	account       accountDigest
+	mark          resumeMark
 	hasMark       bool
 	unmarkedClass budget.Class
 }
@@ -211,7 +216,7 @@ type firstInput struct {
 func (l *admissionListener) peekInput(socket net.Conn, deadline time.Time) (first firstInput, err error) {
 	first.unmarkedClass = budget.Handshake
 	inspect := func(input []byte) bool {
-		first.account, first.hasMark = l.marks.verifyMark(input, l.options.Clock.WallTime())
+		first.mark, first.hasMark = l.marks.verifyMark(input, l.options.Clock.WallTime())
 		first.unmarkedClass = classifyUnmarked(input)
 		return first.hasMark || !isPartialTLSRecord(input)
 	}

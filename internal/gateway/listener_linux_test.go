@@ -265,8 +265,8 @@ func checkSelectedClass(t *testing.T, selected <-chan budget.Class, expected bud
 func TestClassIsSelectedByMark(t *testing.T) {
 	forgeMark := func(tcpHarness) string { return markPrefix + strings.Repeat("0", 32) }
 	exhaustMark := func(h tcpHarness) string {
-		account, _ := h.gateway.marks.verifyMark([]byte(h.issueMark()), time.Now())
-		h.gateway.marks.admitConnection(account, true, clock.System{}.Now().Add(time.Hour))
+		mark, _ := h.gateway.marks.verifyMark([]byte(h.issueMark()), time.Now())
+		h.gateway.marks.admitMarked(mark, "", clock.System{}.Now().Add(time.Hour))
 		return h.issueMark()
 	}
 	carriers := map[string]func(mark string) string{

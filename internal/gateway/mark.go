@@ -24,8 +24,10 @@ const (
 	markLifetime = 24 * time.Hour
 	// markRefreshInterval is how often a connection gets a new mark.
 	markRefreshInterval = time.Hour
-	// markBurst is the time of dials that an account's budget holds.
+	// markBurst is the time of dials that an account's budget holds for a repeatedDial.
 	markBurst = 4 * time.Second
+	// markReserve is what each dialKind leaves to the next better one. It holds one dial of each device.
+	markReserve = limits.RedialInterval / 2
 
 	// wrapInitialValue is the initial value of RFC 5649, section 3, for a plaintext of 8 bytes.
 	wrapInitialValue = "\xa6\x59\x59\xa6\x00\x00\x00\x08"
@@ -48,10 +50,39 @@ type budgetKey struct {
 	hasMark bool
 }
 
+// resumeMark is the content of an authentic mark.
+type resumeMark struct {
+	digest markDigest
+	// issuedAt is in Unix seconds.
+	issuedAt uint32
+}
+
+// dialKind ranks a marked dial by the evidence that it is the device's own. Each resume gives a device a new mark, which
+// nobody else sees before that device dials with it.
+type dialKind int8
+
+const (
+	// firstDial has a later mark than any that its device has dialled with.
+	firstDial dialKind = iota
+	// repeatedDial has the mark and the source address of the last firstDial.
+	repeatedDial
+	// otherDial is a replay, or the dial of a device that has changed its address or lost its latest mark.
+	otherDial
+)
+
+// markUse is a device's last firstDial.
+type markUse struct {
+	issuedAt uint32
+	address  string
+	// dialledAt is the time of the last dial of any kind.
+	dialledAt clock.Time
+}
+
 // markAuthority issues and checks resume marks, which give a connection priority before its TLS handshake. A mark is
 // markPrefix and one block of AES Key Wrap with Padding (RFC 5649) in hexadecimal, which fits a DNS label. Its
 // key survives a restart. Marks travel in clear and can be replayed, so each account has a budget of marked
-// connections. See journal/decisions/failures/resume-mark.md. It is safe for concurrent use.
+// connections, in which no dialKind can use up the part of a better one. See journal/decisions/failures/resume-mark.md.
+// It is safe for concurrent use.
 type markAuthority struct {
 	cipher         cipher.Block
 	accountKey     kdf.Key
@@ -60,6 +91,7 @@ type markAuthority struct {
 	mutex sync.Mutex
 	// budgets may omit a full budget.
 	budgets map[budgetKey]clock.Allowance
+	uses    map[markDigest]markUse
 }
 
 func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
@@ -71,6 +103,7 @@ func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
 		accountKey:     kdf.Expand(&rootKey, []byte("rollcall.v1 resume mark account")),
 		connectionCost: limits.RedialInterval / 2 / time.Duration(settings.MaxDevicesPerUser),
 		budgets:        map[budgetKey]clock.Allowance{},
+		uses:           map[markDigest]markUse{},
 	}
 }
 
@@ -104,42 +137,62 @@ func (a *markAuthority) issueMark(digest markDigest, wallTime time.Time) string 
 	return markPrefix + hex.EncodeToString(block[:])
 }
 
-// verifyMark is decodeMark for the account alone.
-func (a *markAuthority) verifyMark(input []byte, wallTime time.Time) (account accountDigest, isValid bool) {
-	digest, isValid := a.decodeMark(input, wallTime)
-	return accountDigest(digest[:]), isValid
+// decodeMark is verifyMark for the digest alone.
+func (a *markAuthority) decodeMark(input []byte, wallTime time.Time) (digest markDigest, isValid bool) {
+	mark, isValid := a.verifyMark(input, wallTime)
+	return mark.digest, isValid
 }
 
-// decodeMark returns the digest of the first mark in input, if that is authentic and has not expired.
-func (a *markAuthority) decodeMark(input []byte, wallTime time.Time) (digest markDigest, isValid bool) {
+// verifyMark returns the first mark in input, if that is authentic and has not expired.
+func (a *markAuthority) verifyMark(input []byte, wallTime time.Time) (mark resumeMark, isValid bool) {
 	const encodedSize = 2 * aes.BlockSize
 	_, encoded, _ := bytes.Cut(input, []byte(markPrefix))
 	if len(encoded) < encodedSize {
-		return digest, false
+		return mark, false
 	}
 	block, err := hex.AppendDecode(nil, encoded[:encodedSize])
 	if err != nil {
-		return digest, false
+		return mark, false
 	}
 	a.cipher.Decrypt(block, block)
-	issuedAt := time.Unix(int64(binary.BigEndian.Uint32(block[markTimeOffset:])), 0)
+	mark = resumeMark{markDigest(block[markAccountOffset:]), binary.BigEndian.Uint32(block[markTimeOffset:])}
 	isAuthentic := subtle.ConstantTimeCompare(block[:markAccountOffset], []byte(wrapInitialValue)) == 1
-	return markDigest(block[markAccountOffset:]), isAuthentic && wallTime.Sub(issuedAt).Abs() <= markLifetime
+	return mark, isAuthentic && wallTime.Sub(time.Unix(int64(mark.issuedAt), 0)).Abs() <= markLifetime
 }
 
-// admitConnection counts one connection with priority for account, or reports false without counting.
-func (a *markAuthority) admitConnection(account accountDigest, hasMark bool, now clock.Time) bool {
-	key := budgetKey{account, hasMark}
+// admitMarked counts one connection with priority for the account of mark, or reports false without counting.
+func (a *markAuthority) admitMarked(mark resumeMark, address string, now clock.Time) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	use, kind := a.uses[mark.digest], otherDial
+	if mark.issuedAt > use.issuedAt {
+		use, kind = markUse{issuedAt: mark.issuedAt, address: address}, firstDial
+	} else if mark.issuedAt == use.issuedAt && address == use.address {
+		kind = repeatedDial
+	}
+	use.dialledAt = now
+	a.uses[mark.digest] = use
+	return a.spendBudget(budgetKey{accountDigest(mark.digest[:]), true}, markBurst+time.Duration(repeatedDial-kind)*markReserve, now)
+}
+
+// admitUnmarked is admitMarked for a connection from the address of a member of account.
+func (a *markAuthority) admitUnmarked(account accountDigest, now clock.Time) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.spendBudget(budgetKey{account, false}, markBurst, now)
+}
+
+func (a *markAuthority) spendBudget(key budgetKey, burst time.Duration, now clock.Time) bool {
 	budget := a.budgets[key]
-	isAdmitted := budget.TrySpend(now, a.connectionCost, markBurst)
+	isAdmitted := budget.TrySpend(now, a.connectionCost, burst)
 	a.budgets[key] = budget
 	return isAdmitted
 }
 
+// removeFullBudgets also removes the uses that are older than any lease.
 func (a *markAuthority) removeFullBudgets(now clock.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	maps.DeleteFunc(a.budgets, func(_ budgetKey, b clock.Allowance) bool { return b.IsFull(now) })
+	maps.DeleteFunc(a.uses, func(_ markDigest, use markUse) bool { return now.Sub(use.dialledAt) > limits.MaxSilence })
 }

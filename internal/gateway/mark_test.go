@@ -60,8 +60,8 @@ func TestMarksOfOneAccountShareABudget(t *testing.T) {
 		now, admittedCount := clock.Epoch.Add(elapsed), 0
 		marks.removeFullBudgets(now)
 		for index := range 1000 {
-			mark := marks.issueMark(marks.computeDeviceDigest(userID, strconv.Itoa(index)), markIssueTime.Add(time.Duration(index)*time.Second))
-			if account, isValid := marks.verifyMark([]byte(mark), markIssueTime); isValid && marks.admitConnection(account, true, now) {
+			mark := marks.issueMark(marks.computeDeviceDigest(userID, strconv.Itoa(index)), markIssueTime.Add(1000*elapsed+time.Duration(index)*time.Second))
+			if decoded, isValid := marks.verifyMark([]byte(mark), markIssueTime); isValid && marks.admitMarked(decoded, "", now) {
 				admittedCount++
 			}
 		}
@@ -69,11 +69,47 @@ func TestMarksOfOneAccountShareABudget(t *testing.T) {
 			t.Errorf("%s after %v: admittedCount is %d, expected %d", userID, elapsed, admittedCount, expected)
 		}
 	}
-	checkAdmittedCount("@alice:a.example", 0, 256)
-	checkAdmittedCount("@bob:a.example", 0, 256)
+	const reservedCount = 32 // Each of these dials is the first with its mark.
+	checkAdmittedCount("@alice:a.example", 0, 256+reservedCount)
+	checkAdmittedCount("@bob:a.example", 0, 256+reservedCount)
 	checkAdmittedCount("@alice:a.example", time.Second, 64)
-	if marks.removeFullBudgets(clock.Epoch.Add(time.Second + markBurst)); len(marks.budgets) != 0 {
+	if marks.removeFullBudgets(clock.Epoch.Add(time.Second + markBurst + markReserve)); len(marks.budgets) != 0 {
 		t.Errorf("%d full budgets remain, expected 0", len(marks.budgets))
+	}
+}
+
+// P6: in an overload, a dial without priority waits among the joiners. The device dials twice a second, as a browser does.
+func TestReplaysLeaveADeviceItsPriority(t *testing.T) {
+	const deviceAddress = "192.0.2.1"
+	for name, test := range map[string]struct {
+		replayedAge uint32
+		getAddress  func(index int) string
+	}{
+		"the latest mark from many addresses":       {0, func(index int) string { return "2001:db8::" + strconv.Itoa(index) }},
+		"an earlier mark from the device's address": {1, func(int) string { return deviceAddress }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			marks := newTestAuthority("secret")
+			latest := resumeMark{marks.computeDeviceDigest("@alice:a.example", "laptop"), 1000}
+			replayMark := func(issuedAt uint32, now clock.Time) {
+				for index := range 1000 {
+					marks.admitMarked(resumeMark{latest.digest, issuedAt}, test.getAddress(index), now)
+				}
+			}
+			replayMark(latest.issuedAt-1, clock.Epoch)
+			for index := range 200 {
+				now := clock.Epoch.Add(time.Duration(index) * time.Second / 2)
+				if marks.removeFullBudgets(now); index > 0 {
+					replayMark(latest.issuedAt-test.replayedAge, now)
+				}
+				if !marks.admitMarked(latest, deviceAddress, now) {
+					t.Fatalf("dial %d of the device has no priority", index)
+				}
+			}
+			if marks.removeFullBudgets(clock.Epoch.Add(time.Hour)); len(marks.uses) != 0 {
+				t.Errorf("%d uses remain, expected 0", len(marks.uses))
+			}
+		})
 	}
 }
 
@@ -119,8 +155,8 @@ func BenchmarkMark(b *testing.B) {
 	marks := newTestAuthority("secret")
 	hello := []byte(strings.Repeat("x", 1900) + marks.issueMark(markDigest{1, 2, 3, 4}, markIssueTime))
 	for b.Loop() {
-		account, _ := marks.verifyMark(hello, markIssueTime)
-		marks.admitConnection(account, true, clock.Epoch)
+		mark, _ := marks.verifyMark(hello, markIssueTime)
+		marks.admitMarked(mark, "", clock.Epoch)
 		encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{Text: marks.issueMark(markDigest{1, 2, 3, 4}, markIssueTime)}}})
 	}
 }

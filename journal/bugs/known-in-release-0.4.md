@@ -67,7 +67,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K59 | A hostile mirror interrupts a server with each lost record | [Open, no test](../decisions/failures/one-replay.md) | |
 | K60 | A thief fills the key archive | [Open, with a test](../../test/known-issues/thief-fills-the-key-archive) | |
 | K61 | A change of `user_claim` in the upgrade from 0.3 goes unnoticed | [Open, no test](../decisions/interfaces/account-owners.md) | |
-| K62 | A replayed mark delays a resume | [Open, with a test](../../test/known-issues/replayed-mark-delays-a-resume) | |
+| K62 | A replayed mark delays a resume | [Fixed](overload/replayed-resume-mark.md) | [Open](../../test/known-issues/replayed-mark-delays-a-resume) for a replay of the latest mark that has the device's address or overtakes it |
 | K63 | A local user fills the operator's socket | [Fixed](commands/local-user-blocks-commands.md) | |
 | K64 | LiveKit's cryptor plays replays, and its keys never expire | [Open, no test](../../docs/threat-model.md#an-sfu-or-the-network) | [Fixed](sdks/livekit-sfu-forges-frames.md) in browsers. Open with `NewLiveKitKeys`, whose cryptor is not in this repository |
 | K65 | An invite needs no level in room version 3 | [Open, with a test](../../test/known-issues/member-invites-in-version-3) | [Fixed](upgrades/faults-beside-release-0.3.md) for honest servers |
