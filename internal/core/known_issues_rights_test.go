@@ -51,27 +51,6 @@ func TestLockAfterARestartOmitsAnEarlierAttendeeOfAServerWithAFastClock(t *testi
 	})
 }
 
-// TestModerationAppliesWhileItsParentIsWithheld with a lock, which has no proof.
-func TestLockAppliesWhileItsParentIsWithheld(t *testing.T) {
-	runFederation(t, abm, func(f *testFederation) {
-		a, b := f.servers["a"], f.servers["b"]
-		roomID, _ := f.startCall(abm)
-		time.Sleep(time.Second)
-		f.muteServer("m")
-		if !*omitsTrigger {
-			f.blockFetches("a", "b") // It stands for the minutes for which m can delay that fetch.
-			f.blockFetches("b", "a")
-		}
-		must(0, f.injectEvents("m", "a", roomID, f.servers["m"].newForger(roomID).signJoins(1, a.listHeads(roomID)...)...))
-		f.setJoinRule(roomID, pb.JoinRule_JOIN_RULE_INVITE)
-		time.Sleep(15 * time.Second)
-		b.attend("outsider", roomID)
-		if slices.Contains(b.listUsers(roomID), "@outsider:b") {
-			t.Error("an uninvited user has joined 15 s after the lock")
-		}
-	})
-}
-
 // P3, P6: a cut of 10 s must remove nobody, and server m has not restarted.
 func TestFalseRefusalHidesNoMemberOfAnotherServer(t *testing.T) {
 	serverNames := []string{"a", "b", "c", "m"}

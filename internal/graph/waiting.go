@@ -27,7 +27,8 @@ type waitingSet struct {
 	recordedCount waitingIndex
 	// missing has the parents that are not in the set. An awaited event replaces one element by at most
 	// one other, so Tuning.MaxPendingSize bounds their number.
-	missing map[event.ID]missingParent
+	missing    map[event.ID]missingParent
+	promotions waitingPromotions
 }
 
 type waitingEvent struct {
@@ -60,6 +61,7 @@ type waitingOrigin struct {
 	queue readyQueue
 	// moderationCount is the number of those events for which isModerationKind holds.
 	moderationCount int
+	locks           waitingLocks
 }
 
 type missingParent struct {
@@ -150,6 +152,10 @@ func (w *waitingSet) addEvent(added *event.Event) waitingIndex {
 		w.events.At(index).isModeration = true
 		w.origins[originIndex].moderationCount++
 	}
+	if locks := &w.origins[originIndex].locks; isLock(added.Body) {
+		locks.indexes = append(locks.indexes, index)
+	}
+	w.promotions.addEvent(index, added)
 	w.byID.Insert(hashEventID(added.ID), uint32(index))
 	delete(w.missing, added.ID)
 	w.origins[originIndex].size += size
@@ -192,6 +198,7 @@ func (w *waitingSet) markAttached(index waitingIndex) {
 	if attached.isModeration {
 		w.origins[attached.originIndex].moderationCount--
 	}
+	w.promotions.removeEvent(index)
 	w.count--
 }
 

@@ -117,6 +117,12 @@ func (a Attendance) isKeptBy(index nodeIndex, userID string) bool {
 	return isListed
 }
 
+// PassesLock reports whether userID could enter if the unattached lock were added to the resolved state.
+func (a Attendance) PassesLock(lock *pb.JoinRules, userID string) bool {
+	membership := a.Graph.GetMembership(userID)
+	return membership == membershipJoin || membership == membershipInvite || listsAttendee(lock, userID)
+}
+
 // listsAttendee is isKeptBy for an unattached event. rules may be nil.
 func listsAttendee(rules *pb.JoinRules, userID string) bool {
 	return slices.ContainsFunc(rules.GetKeptAttendees(), func(kept *pb.KeptAttendees) bool {

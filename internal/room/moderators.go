@@ -1,6 +1,20 @@
 package room
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+)
+
+// Moderators has the queries of a server's moderators.
+type Moderators struct{ Graph *Graph }
+
+// HasUnbanned reports whether a user of serverName has the level of a moderator and is not banned.
+func (m Moderators) HasUnbanned(serverName string) bool {
+	return slices.ContainsFunc(m.Graph.ListModerators(), func(userID string) bool {
+		return event.GetServerName(userID) == serverName && m.Graph.GetMembership(userID) != membershipBan
+	})
+}
 
 // ListModerators returns, in ascending order, the users whose own level allows a kick or a ban.
 func (g *Graph) ListModerators() (userIDs []string) {

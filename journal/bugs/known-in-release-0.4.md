@@ -60,7 +60,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K52 | A former moderator's server withholds keys | [Open, with a test](../../test/known-issues/former-moderator-withholds-keys) | |
 | K53 | A former owner's server takes the room back | [Open, with a test](../../test/known-issues/former-owner-takes-the-room-back) | |
 | K54 | A server backdates a departed user's acts | [Open, with a test](../../test/known-issues/departed-moderator-backdates-a-ban) | |
-| K55 | A withheld parent delays a lock | [Open, with a test](../../test/known-issues/withheld-parent-delays-a-lock) | |
+| K55 | A withheld parent delays a lock | [Fixed](federation/withheld-parent-delays-a-lock.md) | |
 | K56 | A malicious server's guests skip the waiting room | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
 | K57 | A malicious server hides or keeps another's members | [Open, with a test](../../test/known-issues/false-refusal-hides-members) | The test covers only the hiding |
 | K58 | A malicious server invents rings, and fills disks with history | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |

@@ -8,6 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -34,6 +35,17 @@ func (b *Backlog) checkFetchedAdmission(userID string) error {
 	}
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
 		"the server is still fetching events of room %s, which may reverse the invite, unban or unlock that admits %s", b.ID, userID)
+}
+
+// checkWaitingLock returns a retryable error if the resolved state admits userID, and an unattached lock would not. An admission that
+// has passed the present lock may pass that one too.
+func (b *Backlog) checkWaitingLock(userID string) error {
+	serverName := graph.Locks{Graph: b.Control}.FindLockingServer(userID, b.table.Directory.IsActive)
+	if isUncertain := serverName != "" && b.AuthorizeJoin(userID) == nil; !isUncertain || b.Admissions.GetGate().IsLocked && b.Admissions.findUsable(userID) != nil {
+		return nil
+	}
+	return cmp.Or[error](b.checkSplit(), apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
+		"server %s has locked room %s, and this server admits no uninvited user until it has the events before that lock", serverName, b.ID))
 }
 
 // lacksControlEvents counts the offers of any peer while roomsync.Backlog is pending. Afterwards it counts only those of a

@@ -67,7 +67,7 @@ func (r *Room) checkJoin(userID string, request roomsync.Request) error {
 	if isJoined {
 		return nil
 	}
-	err := r.Backlog.checkFetchedAdmission(userID)
+	err := cmp.Or(r.Backlog.checkFetchedAdmission(userID), r.Backlog.checkWaitingLock(userID))
 	if err != nil && r.Backlog.deferRefusal() {
 		return NewBusyError(r.ID)
 	}

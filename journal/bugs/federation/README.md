@@ -28,3 +28,4 @@
 - [A backlog of events doubled the queue of a thin link at each drain](events-lengthen-their-own-queue.md)
 - [A slow direct path was preferred to a fast relay](slow-path-ignores-a-relay.md)
 - [A server on thin links asked for forwarded renewals, which filled those links](thin-links-fill-with-forwarded-renewals.md)
+- [A withheld parent delayed a lock](withheld-parent-delays-a-lock.md)
