@@ -17,9 +17,10 @@ var omitsTrigger = flag.Bool("omit-trigger", false, "leave out the trigger of ea
 func TestUnprovableBanOfAFormerModeratorWithholdsNoKey(t *testing.T) {
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, _ := f.startCall(abm)
+		f.addAdministrator(roomID)
 		if !*omitsTrigger {
 			f.setLevel(roomID, "@owner:a", "@u:m", 50)
-			f.setLevel(roomID, "@owner:a", "@u:m", 0)
+			f.setLevel(roomID, "@admin:a", "@u:m", 0)
 		}
 		time.Sleep(time.Second)
 		f.muteServer("m")

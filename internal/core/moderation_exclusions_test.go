@@ -440,11 +440,18 @@ func TestDelayedBanWithholdsKeysAtOnce(t *testing.T) {
 	}
 }
 
-// startDemotedCall returns a call of abm, in which @u:m was a moderator. Server m is then muted.
+// addAdministrator makes @admin:a a member of level 100. Unlike the owner's, its demotions can be revoked.
+func (f *testFederation) addAdministrator(roomID string) {
+	must(0, f.servers["a"].joinRoom("admin", roomID))
+	f.setLevel(roomID, "@owner:a", "@admin:a", 100)
+}
+
+// startDemotedCall returns a call of abm, in which @admin:a has demoted the moderator @u:m. Server m is then muted.
 func (f *testFederation) startDemotedCall() (roomID string, devices []*testDevice) {
 	roomID, devices = f.startCall(abm)
+	f.addAdministrator(roomID)
 	f.setLevel(roomID, "@owner:a", "@u:m", 50)
-	f.setLevel(roomID, "@owner:a", "@u:m", 0)
+	f.setLevel(roomID, "@admin:a", "@u:m", 0)
 	time.Sleep(time.Second)
 	f.muteServer("m")
 	return roomID, devices
@@ -561,6 +568,7 @@ func TestRandomWaitingBansOfFormerModeratorsWithholdKeys(t *testing.T) {
 	for seed := range uint64(10) {
 		runFederation(t, abm, func(f *testFederation) {
 			random, b, m, roomID := rand.New(rand.NewPCG(seed, 0)), f.servers["b"], f.servers["m"], f.shareRoom(abm...)
+			f.addAdministrator(roomID)
 			const userCount = 6
 			for index := range userCount {
 				must(0, m.joinRoom(fmt.Sprint("sender", index), roomID))
@@ -576,7 +584,7 @@ func TestRandomWaitingBansOfFormerModeratorsWithholdKeys(t *testing.T) {
 				switch {
 				case random.IntN(4) == 0:
 					f.setLevel(roomID, "@owner:a", senderID, 50)
-					f.setLevel(roomID, "@owner:a", senderID, 0)
+					f.setLevel(roomID, "@admin:a", senderID, 0)
 					wasModerator[index], mayBeAuthorized[index] = true, hasSentBan[index]
 				case parents[index] == nil:
 					parents[index], hasSentBan[index] = m.newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0], true

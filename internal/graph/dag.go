@@ -79,6 +79,11 @@ func (d *dag) addWaiting(added *event.Event) waitingIndex {
 		d.waiting = newWaitingSet(d.owner.pages)
 	}
 	d.adjustCharge(added, 1)
+	if d.isActive {
+		for _, set := range d.owner.exclusions.sets {
+			set.invalidateSuspects()
+		}
+	}
 	return d.waiting.addEvent(added)
 }
 

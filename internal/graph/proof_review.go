@@ -39,6 +39,7 @@ func (c *proofScan) hasWork() bool { return c.isDue || c.next < c.end }
 func (s *proofSet) scheduleReview() {
 	s.review.unapplied.isDue, s.review.applied.isDue = true, true
 	s.table.isReviewDue = true
+	s.invalidateSuspects()
 }
 
 // runReviews is the work of a job. The sets are served round-robin, so that no server's proofs delay another's.
@@ -62,7 +63,7 @@ func (s *proofSet) advanceReview() bool {
 		return false
 	}
 	t.graph.pages.Trim()
-	isCompacting := t.applied != nil && t.applied.targets.CompactRuns() || s.suspects.targets != nil && s.suspects.targets.CompactRuns()
+	hasOtherWork := s.advanceSuspects() || t.applied != nil && t.applied.targets.CompactRuns() || s.suspects.targets != nil && s.suspects.targets.CompactRuns()
 	switch {
 	case review.attachedCount == s.nodes.Len():
 		t.deleteSet(s)
@@ -75,7 +76,7 @@ func (s *proofSet) advanceReview() bool {
 	case review.unapplied.hasWork():
 		s.advanceScan(&review.unapplied, false)
 	default:
-		return isCompacting
+		return hasOtherWork
 	}
 	return true
 }

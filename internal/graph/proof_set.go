@@ -128,6 +128,7 @@ func (s *proofSet) addEvent(added *event.Event, isExclusion bool, authIDs [][]by
 		return
 	}
 	*s.nodes.At(index) = node
+	s.observePromotion(index, added)
 	s.scheduleReview()
 	if isNew && node.isExclusion && !s.table.isRestoring {
 		// Most exclusions need no proof, and so no review.

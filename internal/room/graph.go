@@ -78,6 +78,8 @@ type Graph struct {
 	// contents holds the variable-size contents that nodes refer to.
 	contents     paged.Bytes
 	levelChanges paged.Array[levelChangeIndex, levelChange]
+	// serverLevels is by server name.
+	serverLevels map[string]*serverLevels
 	// lineages is indexed like nodes. In a room of version 2 it may end earlier.
 	lineages paged.Array[nodeIndex, lineage]
 	// levelKeys has the key of each user whose level an event with a lineage has changed.

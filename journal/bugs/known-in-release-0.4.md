@@ -53,11 +53,11 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K45 | A restart just after a peer's drops a live member | [Fixed](recovery/unproven-members.md) | |
 | K46 | A stolen key before its retirement | [Open, with a test](../../test/known-issues/stolen-key-before-its-retirement) | Impossible before the report |
 | K47 | A malicious retirement revokes bans | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | |
-| K48 | Withheld promotions delay a ban | [Open, with a test](../../test/known-issues/hostile-server-delays-a-ban) | |
+| K48 | Withheld promotions delay a ban | [Fixed](federation/chain-of-promotions-delays-a-ban.md) | [Open](../../test/known-issues/hostile-server-delays-a-ban) while the receiver also lacks the chain's first promotion |
 | K49 | A grant exhausts the stamps | [Fixed](moderation/grant-exhausts-the-stamps.md) | Not beside a server of release 0.4 |
 | K50 | Two servers split a room | [Open, with a test](../../test/known-issues/colluders-split-a-room) | |
 | K51 | Colluding servers make a room slow for good | [Open, no test](../../internal/graph/README.md#colluding-servers) | |
-| K52 | A former moderator's server withholds keys | [Open, with a test](../../test/known-issues/former-moderator-withholds-keys) | |
+| K52 | A former moderator's server withholds keys | [Open, with a test](../../test/known-issues/former-moderator-withholds-keys) | [Fixed](federation/former-moderator-withholds-keys.md) for keys, once the owner has demoted that moderator |
 | K53 | A former owner's server takes the room back | [Open, with a test](../../test/known-issues/former-owner-takes-the-room-back) | |
 | K54 | A server backdates a departed user's acts | [Open, with a test](../../test/known-issues/departed-moderator-backdates-a-ban) | |
 | K55 | A withheld parent delays a lock | [Fixed](federation/withheld-parent-delays-a-lock.md) | |

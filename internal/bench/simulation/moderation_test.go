@@ -382,9 +382,14 @@ func TestUnprovedBanWithholdsFramesOnlyIfItsSenderWasAModerator(t *testing.T) {
 				a, b, target := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverB, "target")
 				f.join(serverC, "sender").hangUp()
 				senderID := f.formatUserID(serverC, "sender")
-				for _, level := range map[bool][]int64{true: {50, 0}}[wasModerator] {
-					_, err := f.newRoomClient(serverA, creatorName).SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: senderID, Level: level})
+				setLevel := func(callerName, userID string, level int64) {
+					_, err := f.newRoomClient(serverA, callerName).SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: userID, Level: level})
 					f.requireNoError(err)
+				}
+				if wasModerator {
+					setLevel(creatorName, f.formatUserID(serverA, "a"), 100)
+					setLevel(creatorName, senderID, 50)
+					setLevel("a", senderID, 0) // No event could revoke the owner's demotion.
 				}
 				f.waitUntil(10*time.Second, f.verifyCall(a, b, target))
 				defer f.sendUnattachableBan(senderID, f.formatUserID(serverB, "target"))()

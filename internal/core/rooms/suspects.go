@@ -24,7 +24,7 @@ func (r *Room) isSuspect(entry *roster.Entry) (isSuspect bool) {
 			continue
 		}
 		if isSuspect = true; !slices.Contains(r.suspectingServers, serverName) {
-			r.table.Logger.Warn("a ban, kick or removal cannot be proved, so its targets get no keys until it is attached or its server is revoked", "peer", serverName, "room", r.ID)
+			r.table.Logger.Warn("a ban, kick or removal cannot be proved, so its targets get no keys until it is attached, the owner demotes each present and former moderator of its server, or that server is revoked", "peer", serverName, "room", r.ID)
 			r.suspectingServers = append(r.suspectingServers, serverName)
 			r.markTimed()
 		}

@@ -29,3 +29,5 @@
 - [A slow direct path was preferred to a fast relay](slow-path-ignores-a-relay.md)
 - [A server on thin links asked for forwarded renewals, which filled those links](thin-links-fill-with-forwarded-renewals.md)
 - [A withheld parent delayed a lock](withheld-parent-delays-a-lock.md)
+- [A long chain of promotions delayed a ban](chain-of-promotions-delays-a-ban.md)
+- [A former moderator's server withheld keys until it was revoked](former-moderator-withholds-keys.md)

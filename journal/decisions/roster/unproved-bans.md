@@ -19,4 +19,5 @@ would never end, because a revoked server's events stay.
 **Cost in availability.** A server with a present or former moderator can keep keys from any member but the creator, and an end of the call from all, until it is revoked. Two colluding servers can close a room to new members on one server for as long.
 The log names the server in both cases.
 
-**What remains.** A chain of promotions has no effect until it has arrived, and the split itself stays until a revocation.
+**What remains.** The split itself stays until a revocation. Later changes let [a chain of promotions count before it has arrived](../../bugs/federation/chain-of-promotions-delays-a-ban.md), let
+[the owner end a server's suspicions](../../bugs/federation/former-moderator-withholds-keys.md), and refuse new users for [any waiting lock](../../bugs/federation/withheld-parent-delays-a-lock.md).
