@@ -42,3 +42,8 @@ An idle packet budget grows to its ceiling, so it does not pace the start of suc
 ## A wrong guess
 
 I took a run on two cores for proof that the budget left half of a limited link unused after a crash. Its generator was over 20 s late. On three cores the same limit passed in 7 s.
+
+## Further questions
+
+4. Does the failure at the heal of `city-cut` recur on a new seed, and which packets does the slowed machine send then?
+5. Does `national` keep every promise with this release's fixes? It needs 114 machines.
