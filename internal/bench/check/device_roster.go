@@ -226,8 +226,8 @@ func (d *Device) findRosterViolation(m *membership, held interval) finding {
 	if at < held.end {
 		return finding{RuleRostersDisagree, at, max(view.changedAt, m.requestedAt)}
 	}
-	// The device may be ahead of the stream, which then has to follow unless a fault intervenes.
-	if c.timeline.servers[d.home].reachableSettled.covers(held.start, at) {
+	// The device may be ahead of the stream, which then has to follow unless a fault or the member's leave intervenes.
+	if (!isPresent || view.droppedAt > at) && c.timeline.servers[d.home].reachableSettled.covers(held.start, at) {
 		view.changeDueAt = min(view.changeDueAt, at)
 	}
 	return finding{}

@@ -89,11 +89,11 @@ type membership struct {
 type serverView struct {
 	firstAddedAt, changedAt time.Duration
 	// changeDueAt is when the stream must show a change that one of the server's devices has made, or never.
-	changeDueAt   time.Duration
+	changeDueAt time.Duration
+	// droppedAt is when the server first removed it because of its leave, or never.
+	droppedAt     time.Duration
 	removalReason pb.LeaveReason
 	isPresent     bool
-	// isDropped is set once the server has removed it because of its leave.
-	isDropped bool
 	// isReported is set once the current state has counted as a violation.
 	isReported bool
 }
@@ -123,7 +123,7 @@ func (m *membership) String() string {
 
 func (m *membership) getView(slot int) *serverView {
 	for slot >= len(m.views) {
-		m.views = append(m.views, serverView{firstAddedAt: never, changedAt: always, changeDueAt: never})
+		m.views = append(m.views, serverView{firstAddedAt: never, changedAt: always, changeDueAt: never, droppedAt: never})
 	}
 	return &m.views[slot]
 }

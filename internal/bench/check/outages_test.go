@@ -340,6 +340,40 @@ func TestDeviceMayBeAheadOfItsServersStreamByTheAgreementLimit(t *testing.T) {
 	}})
 }
 
+// A stream withholds an addition with outdated evidence, and must never show it after the leave.
+func TestLeaveOnTheStreamSupersedesADevicesAddition(t *testing.T) {
+	addOnDeviceOnly := func(h *history) {
+		h.advanceTo(55)
+		h.changeRosters(h.carol, entryExpired, 0, 1)
+		h.changeRosters(h.alice, entryExpired, 2)
+		h.changeRosters(h.bob, entryExpired, 2)
+		h.advanceTo(71)
+		h.alice.RecordRosterAddition(h.now, h.carol.id)
+		h.changeRosters(h.alice, added, 2)
+		h.changeRosters(h.bob, added, 2)
+		h.advanceTo(72)
+		h.leave(h.carol, 1, 2)
+	}
+	faults := []Fault{newFault(Partition, 20, 70, 2)}
+	runBoundaryTests(t, []boundaryTest{{
+		name: "the stream is late", faults: faults, allowed: 81, forbidden: 81.001, expected: []Rule{RuleRostersDisagree},
+		script: func(h *history, seconds float64) {
+			addOnDeviceOnly(h)
+			h.alice.RecordRosterRemoval(h.now, h.carol.id, hangUp)
+			h.advanceTo(seconds)
+			h.RecordServerChange(h.now, 0, 0, h.carol.id, hangUp)
+		},
+	}, {
+		name: "the device keeps the member", faults: faults, allowed: 81, forbidden: 81.001, expected: []Rule{RuleRostersDisagree},
+		script: func(h *history, seconds float64) {
+			addOnDeviceOnly(h)
+			h.RecordServerChange(h.now, 0, 0, h.carol.id, hangUp)
+			h.advanceTo(seconds)
+			h.alice.RecordRosterRemoval(h.now, h.carol.id, hangUp)
+		},
+	}})
+}
+
 func TestHealIsNotChargedWithALaterEntry(t *testing.T) {
 	timeline, err := NewTimeline(TimelineOptions{ServerCount: serverCount, Faults: []Fault{newFault(Kill, 5, 6, 0)}})
 	if err != nil {

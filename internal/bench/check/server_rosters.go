@@ -124,7 +124,7 @@ func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *memb
 	c.report.Checks[P3]++
 	leftAt, path, view := m.leftAt.load(), c.timeline.getPath(m.home, server.number), m.getView(server.slot)
 	switch {
-	case view.isDropped:
+	case view.droppedAt != never:
 		c.violations.add(RuleMemberReturned, now, m, "server %d added %v again after its leave", server.number, m)
 	case now-delay > leftAt+ghostLimit && (path.connected.contains(now) && !c.isSecondHand(m, server, now) || server.mustHoldLeave(c.timeline, m, now-delay)):
 		c.violations.add(RuleGhost, now, m,
@@ -140,7 +140,7 @@ func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *memb
 func (s *roomServer) mustHoldLeave(timeline *Timeline, m *membership, at time.Duration) bool {
 	dueAt := min(m.leaveAcknowledgedAt+replicationLimit, m.leftAt.load()+agreementLimit)
 	heldAt, isHeld := timeline.getPath(m.home, s.number).settled.findFirst(max(dueAt, s.enteredAt+agreementLimit), at)
-	if view := m.getView(s.slot); view.isDropped && !view.isPresent && view.changedAt <= at {
+	if view := m.getView(s.slot); view.droppedAt != never && !view.isPresent && view.changedAt <= at {
 		return true
 	}
 	return isHeld && s.isInRoom() && !timeline.HasDiskLoss(s.number, min(heldAt, m.leftAt.load()), at)
@@ -192,7 +192,8 @@ func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *member
 			m.leftAt.storeMin(now)
 		}
 	case isLeave(reason):
-		view.isDropped = true
+		// The leave supersedes an addition that the stream withheld.
+		view.droppedAt, view.changeDueAt = min(view.droppedAt, now), never
 		c.recordLeave(now, m, server.number, reason)
 		if banned := c.getUser(m.device.userID); reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && banned.banRequestedAt <= now {
 			banned.sightings = append(banned.sightings, banSighting{server.number, now})

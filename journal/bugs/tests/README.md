@@ -19,3 +19,4 @@
 - [The checker judged a cut by the roster after its heal](checker-backdates-a-returned-member.md)
 - [The race detector failed on fixtures, and never saw production socket I/O](races-in-fixtures.md)
 - [A test's unsaved uses sometimes reached a mirror](unsaved-uses-reach-a-mirror.md)
+- [The checker demanded an addition that a leave had superseded](checker-demands-a-superseded-addition.md)
