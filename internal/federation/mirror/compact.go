@@ -370,7 +370,7 @@ func (m *Mirror) deleteSuperseded() error {
 // that mirror to delete its copy, which is then pushed again, if the other mirror is linked and covers that copy. The
 // caller must hold m.mutex.
 func (m *Mirror) emptyFullCopy() {
-	for _, name := range m.chosen {
+	for _, name := range m.targets {
 		full, counts := m.sessions[name], m.acknowledged[name]
 		if full == nil || !m.log.needsRefill(&full.push, counts) || !m.isDrained(full) {
 			continue

@@ -270,3 +270,48 @@ func TestReleaseOvertakesNoRefusedPush(t *testing.T) {
 		f.expectRestore(kept...)
 	})
 }
+
+// displaceFullMirror exceeds the quota of the last mirror of a, and then adds servers until that is no longer a mirror.
+func (f *testFederation) displaceFullMirror(name string, added ...string) {
+	f.restartWithQuota(name, 100_000)
+	f.commitMirrored("a", makePayloads("expired", 70, 1000)...)
+	f.commitMirrored("a", makePayloads("expired", 100, 1000)...)
+	time.Sleep(time.Second)
+	for _, name := range added {
+		f.addServer(name)
+		f.start(name)
+	}
+	time.Sleep(10 * time.Second)
+}
+
+func TestFullFormerMirrorIsReleased(t *testing.T) {
+	runFederation(t, 4, func(f *testFederation) {
+		f.displaceFullMirror("d", "a1")
+		if usages := f.servers["d"].ListHeldUsage(); slices.ContainsFunc(usages, func(usage Usage) bool { return usage.PeerName == "a" }) {
+			t.Errorf("d still holds the log of a: %v", usages)
+		}
+		f.compactLog("a")
+		time.Sleep(10 * time.Second)
+		if names := f.servers["a"].ListStaleMirrors(); len(names) > 0 {
+			t.Errorf("the stale mirrors are %v, expected none", names)
+		}
+	})
+}
+
+func TestFullFormerMirrorThatReceiptsNeedIsReportedAndRefilled(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		f.displaceFullMirror("c", "a1", "a2")
+		if f.commitWith("a", true, "unsaved") {
+			t.Fatal("a receipt needed no quorum of the earlier mirrors")
+		}
+		if usages := f.servers["a"].ListOwnUsage(); !slices.ContainsFunc(usages, func(usage Usage) bool { return usage.PeerName == "c" && usage.Refusal != "" }) {
+			t.Errorf("ListOwnUsage omits the refusal of c: %v", usages)
+		}
+		f.compactLog("a")
+		time.Sleep(10 * time.Second)
+		if !f.commitWith("a", true, "ban") {
+			t.Error("no write quorum has a record, although the compacted log fits every quota")
+		}
+		f.expectRestore("unsaved", "ban")
+	})
+}

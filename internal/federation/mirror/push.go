@@ -300,7 +300,9 @@ func (m *Mirror) releaseFormerMirrors() {
 	for _, s := range m.sessions {
 		// A released peer no longer dials, so the next run must know that it has to ask for the purge.
 		_, isStored := m.purges.stored[s.name]
-		if isStored && len(s.push.sent) > 0 && len(s.push.inFlight) == 0 && !slices.Contains(m.targets, s.name) && m.isDrained(s) {
+		// Refused pushes are never acknowledged.
+		isIdle := len(s.push.inFlight) == 0 || s.push.stopReason != ""
+		if isStored && len(s.push.sent) > 0 && isIdle && !slices.Contains(m.targets, s.name) && m.isDrained(s) {
 			m.releaseCopy(s)
 		}
 	}

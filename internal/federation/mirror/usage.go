@@ -14,11 +14,11 @@ type Usage struct {
 	Refusal string
 }
 
-// ListOwnUsage returns what this server's linked mirrors have reported.
+// ListOwnUsage returns what this server's linked mirrors have reported, with the former ones that receipts still need.
 func (m *Mirror) ListOwnUsage() (usages []Usage) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, name := range m.chosen {
+	for _, name := range m.targets {
 		if s := m.sessions[name]; s != nil {
 			usages = append(usages, Usage{PeerName: name, Size: s.push.heldSize, Quota: s.push.quota, Refusal: s.push.stopReason})
 		}

@@ -1,5 +1,6 @@
 # Bugs: disks, mirrors and restores
 
+- [A full former mirror blocked erasures and restrictions](full-former-mirror-is-never-released.md)
 - [An earlier reinstatement undid a saved suspension](older-reinstatement-undoes-a-suspension.md)
 - [A standby's second start served without saved bans](reused-standby-serves-without-bans.md)
 - [A server with an IPv4 and an IPv6 address could not restart during a cut](dual-stack-server-waits-in-a-cut.md)
