@@ -3,9 +3,12 @@ package test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -479,4 +482,28 @@ func waitUntilJoined(t *testing.T, call *client.Call) {
 		}
 		return nil
 	})
+}
+
+func TestRestoreUnderNohupOutlastsAHangUp(t *testing.T) {
+	t.Parallel()
+	server := launchFederation(t, 1).Servers[0]
+	operator := newServerShell(t, server)
+	operator.runCommand("backup", "backup.tar")
+	archive, dataDirectory := readFile(t, filepath.Join(operator.directory, "backup.tar")), t.TempDir()
+
+	var output strings.Builder
+	restore := exec.CommandContext(newStepContext(t), "nohup", executable, "restore", "-", "--no-peers")
+	restore.Dir, restore.Stdout, restore.Stderr = operator.directory, &output, &output
+	restore.Env = append(os.Environ(), "ROLLCALL_DATA_DIRECTORY="+dataDirectory)
+	input, err := restore.StdinPipe()
+	requireSuccess(t, errors.Join(err, restore.Start()))
+	waitUntil(t, stepTimeout, func() error {
+		_, err := os.Stat(filepath.Join(dataDirectory, "PARTIAL-RESTORE"))
+		return err
+	})
+	requireSuccess(t, restore.Process.Signal(syscall.SIGHUP))
+	_, err = io.WriteString(input, archive)
+	if err := errors.Join(err, input.Close(), restore.Wait()); err != nil {
+		t.Errorf("restore failed: %v\n%s", err, &output)
+	}
 }

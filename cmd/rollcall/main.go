@@ -17,7 +17,11 @@ var version string
 
 func main() {
 	restrictNewFiles()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // A handler would undo nohup.
+		stopSignals = append(stopSignals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	// The first signal starts a graceful stop, and a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
 	if directory, err := os.UserCacheDir(); err == nil {

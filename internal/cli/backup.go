@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -84,7 +83,7 @@ type restoreCommand struct {
 	NoPeers bool   `help:"State that the federation has had no other server, so that no mirror has later events."`
 }
 
-func (c *restoreCommand) Run(console *Console, loaded config.Config, secrets *config.Secrets) error {
+func (c *restoreCommand) Run(ctx context.Context, console *Console, loaded config.Config, secrets *config.Secrets) error {
 	if err := checkHasDatabase(loaded); err != nil {
 		return err
 	}
@@ -97,8 +96,16 @@ func (c *restoreCommand) Run(console *Console, loaded config.Config, secrets *co
 		defer file.Close()
 		archive = file
 	}
+	// A signal must end a read of archive that has stalled.
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+	go func() {
+		_, err := io.Copy(writer, archive)
+		writer.CloseWithError(err)
+	}()
 	check := func(restored *store.Store) error { return checkArchiveOwner(restored, loaded, secrets) }
-	if err := store.Restore(store.Options{Directory: loaded.DataDirectory}, bufio.NewReader(archive), check, func(*store.Store) error { return c.checkPeers(loaded) }); err != nil {
+	if err := store.Restore(store.Options{Directory: loaded.DataDirectory}, reader, check, func(*store.Store) error { return c.checkPeers(loaded) }); err != nil {
 		return err
 	}
 	console.printLine("Restored server %s in %s. When the server starts, it fetches newer events from its mirrors and peers, and is ready once its mirrors have answered.", loaded.ServerName, loaded.DataDirectory)

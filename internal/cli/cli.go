@@ -77,7 +77,7 @@ type commands struct {
 	User       userCommand       `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user, or export or erase a user's stays."`
 	Device     deviceCommand     `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`
 	Backup     backupCommand     `cmd:"" unbounded:"" group:"Operate a server" help:"Save the database of a running server."`
-	Restore    restoreCommand    `cmd:"" group:"Operate a server" help:"Recreate the database of a stopped server from a backup."`
+	Restore    restoreCommand    `cmd:"" unbounded:"" group:"Operate a server" help:"Recreate the database of a stopped server from a backup."`
 	AcceptLoss acceptLossCommand `cmd:"" group:"Operate a server" help:"End a start's wait for mirrors that cannot answer."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`

@@ -46,6 +46,7 @@ func (f authorityFlags) editDirectory(console *Console, edit directoryEdit) erro
 	if err != nil {
 		return err
 	}
+	defer atomicfile.LockForEdit(f.File)()
 	current, err := directory.ReadFile(f.File, authority.Public().(ed25519.PublicKey))
 	if err != nil {
 		return err
@@ -204,6 +205,7 @@ type directoryReplaceAuthorityCommand struct {
 }
 
 func (c *directoryReplaceAuthorityCommand) Run(console *Console) error {
+	defer atomicfile.LockForEdit(c.File)()
 	current, err := directory.ReadFile(c.File, nil)
 	if err = cmp.Or(err, checkAbsent(c.AuthorityKey)); err != nil {
 		return err

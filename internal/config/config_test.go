@@ -221,6 +221,22 @@ func TestNodeSettings(t *testing.T) {
 	}
 }
 
+func TestMistakesInTheNodesTable(t *testing.T) {
+	const table = minimalFile + "\n[nodes]\n"
+	loaded, err := parse("f", []byte(table+"address = 'a:1'\naddresses = ['a:1', ' b:1']"), nil)
+	if err != nil || loaded.Nodes.Addresses[1] != "b:1" {
+		t.Errorf("the addresses are %q (%v), expected them without spaces", loaded.Nodes.Addresses, err)
+	}
+	for settings, expected := range map[string]string{
+		"address = 'a:1'\naddresses = ['a:1', 'b :1']": "nodes.addresses: expected",
+		"device_url = '10.0.0.1:8443'":                 "nodes.device_url: expected",
+	} {
+		if _, err := parse("f", []byte(table+settings), nil); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q gave %v, expected an error with %q", settings, err, expected)
+		}
+	}
+}
+
 func TestVariablesOfAKubernetesServiceAreIgnored(t *testing.T) {
 	for _, suffix := range []string{
 		"SERVICE_HOST=10.0.0.1", "SERVICE_PORT=8448", "SERVICE_PORT_PEER_LINKS=8448", "PORT=tcp://10.0.0.1:8448",

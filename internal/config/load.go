@@ -191,8 +191,12 @@ func (s setting) assign(text string) (err error) {
 	return nil
 }
 
-// normalize trims a string setting, and makes a path absolute.
+// normalize trims the strings of a setting, and makes a path absolute.
 func (s setting) normalize(baseDirectory string) (err error) {
+	elements, _ := s.value.Interface().([]string)
+	for index, element := range elements {
+		elements[index] = strings.TrimSpace(element)
+	}
 	text, isString := s.value.Addr().Interface().(*string)
 	if !isString {
 		return nil

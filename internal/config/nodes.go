@@ -14,16 +14,16 @@ const (
 // IsEnabled reports whether the server has several nodes.
 func (n Nodes) IsEnabled() bool { return n.Address != "" }
 
-func (n Nodes) findProblems() []problem {
-	if !n.IsEnabled() && len(n.Addresses) == 0 && n.ListenAddress == "" && !n.ServesOnlyDevices {
-		return nil
-	}
-	problems := []problem{{"nodes.address", checkNodeAddress(n.Address)}, {"nodes.addresses", n.checkAddresses()}}
-	if n.ListenAddress != "" {
-		problems = append(problems, problem{"nodes.listen_address", checkAddress(n.ListenAddress)})
-	}
+func (n Nodes) findProblems() (problems []problem) {
 	if n.DeviceURL != "" {
 		problems = append(problems, problem{"nodes.device_url", CheckSecureURL(n.DeviceURL)})
+	}
+	if !n.IsEnabled() && len(n.Addresses) == 0 && n.ListenAddress == "" && !n.ServesOnlyDevices {
+		return problems
+	}
+	problems = append(problems, problem{"nodes.address", checkNodeAddress(n.Address)}, problem{"nodes.addresses", n.checkAddresses()})
+	if n.ListenAddress != "" {
+		problems = append(problems, problem{"nodes.listen_address", checkAddress(n.ListenAddress)})
 	}
 	for _, override := range n.AddressOverrides {
 		problems = append(problems, problem{"nodes.address_overrides", checkNodeAddress(override)})

@@ -89,6 +89,7 @@ func CreateKeyFile(path string, secrets *Secrets) error {
 
 // AddSigningKey appends a random signing key to the key file and returns its public key.
 func AddSigningKey(path string) (ed25519.PublicKey, error) {
+	defer atomicfile.LockForEdit(path)()
 	secrets, err := LoadSecrets(path)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -124,9 +125,12 @@ func checkRange(value, least, greatest int) error {
 }
 
 func checkAddress(address string) error {
-	_, port, splitErr := net.SplitHostPort(address)
+	host, port, splitErr := net.SplitHostPort(address)
 	if _, portErr := strconv.ParseUint(port, 10, 16); splitErr != nil || portErr != nil {
 		return fmt.Errorf("expected host:port with a port from 0 to 65535, not %q", address)
+	}
+	if strings.ContainsFunc(host, unicode.IsSpace) {
+		return fmt.Errorf("expected host:port without spaces, not %q", address)
 	}
 	return nil
 }

@@ -25,6 +25,8 @@ const (
 	checksumEntry = "ROLLCALL-BACKUP-SHA256"
 	// partialRestoreMarker is a file that exists while Restore fills the directory.
 	partialRestoreMarker = "PARTIAL-RESTORE"
+	// lockFileName is the file of pebble.LockDirectory. Replacing it, or closing any descriptor of it, releases the lock.
+	lockFileName = "LOCK"
 
 	maxCheckpointAttemptCount = 5
 )
@@ -163,31 +165,47 @@ func hashHeader(checksum hash.Hash, header *tar.Header) {
 // Restore unpacks an archive of Backup into options.Directory, which must be missing or empty. A
 // failure leaves it empty. After a crash Open refuses the directory, and Restore accepts it again.
 // It works in place, because the directory may be a mount point. Each of checks can refuse the unpacked store.
+// It holds the directory's lock throughout, so it deletes nothing that another process has written meanwhile.
 func Restore(options Options, input io.Reader, checks ...func(*Store) error) error {
 	options = options.withDefaults()
 	fileSystem, directory := options.FS, options.Directory
 	if err := makeDirectory(fileSystem, directory); err != nil {
 		return fmt.Errorf("create the store directory: %w", err)
 	}
-	names, err := listContents(options)
-	if err != nil {
+	// The first check keeps the lock's file out of a directory that has other content.
+	if err := checkRestorable(options); err != nil {
 		return err
 	}
-	if len(names) > 0 && !isPartiallyRestored(options) {
-		return fmt.Errorf("cannot restore into %s: the directory is not empty", directory)
+	lock, err := pebble.LockDirectory(directory, fileSystem)
+	if err != nil {
+		return fmt.Errorf("cannot restore into %s, which another restore or a server may be using: %w", directory, err)
+	}
+	defer lock.Close()
+	options.heldLock = lock
+	if err := checkRestorable(options); err != nil {
+		return err
 	}
 	marker := fileSystem.PathJoin(directory, partialRestoreMarker)
 	if err := errors.Join(writeFile(fileSystem, marker, strings.NewReader("")), removeContents(options)); err != nil {
 		return err
 	}
 	restoreError := unpackAndCheck(options, input, checks)
-	if restoreError != nil {
-		restoreError = fmt.Errorf("restore the backup: %w", restoreError)
-		if err := removeContents(options); err != nil {
-			return errors.Join(restoreError, err)
-		}
+	if restoreError == nil {
+		return errors.Join(fileSystem.Remove(marker), syncDirectory(fileSystem, directory))
 	}
-	return errors.Join(restoreError, fileSystem.Remove(marker), syncDirectory(fileSystem, directory))
+	restoreError = fmt.Errorf("restore the backup: %w", restoreError)
+	if err := removeContents(options); err != nil {
+		return errors.Join(restoreError, err)
+	}
+	return errors.Join(restoreError, fileSystem.Remove(marker), fileSystem.Remove(fileSystem.PathJoin(directory, lockFileName)), syncDirectory(fileSystem, directory))
+}
+
+func checkRestorable(options Options) error {
+	names, err := listContents(options)
+	if err == nil && len(names) > 0 && !isPartiallyRestored(options) {
+		return fmt.Errorf("cannot restore into %s: the directory is not empty", options.Directory)
+	}
+	return err
 }
 
 func isPartiallyRestored(options Options) bool {
@@ -195,10 +213,12 @@ func isPartiallyRestored(options Options) bool {
 	return err == nil
 }
 
-// listContents lists the directory without the marker and the file system's own entry.
+// listContents lists the directory without the marker, the lock's file and the file system's own entry.
 func listContents(options Options) ([]string, error) {
 	names, err := options.FS.List(options.Directory)
-	return slices.DeleteFunc(names, func(name string) bool { return name == partialRestoreMarker || name == "lost+found" }), err
+	return slices.DeleteFunc(names, func(name string) bool {
+		return name == partialRestoreMarker || name == lockFileName || name == "lost+found"
+	}), err
 }
 
 func removeContents(options Options) error {
@@ -257,7 +277,12 @@ func unpackArchive(fileSystem vfs.FS, directory string, archive *tar.Reader) err
 			return fmt.Errorf("archive entry %.80q is not a regular file with a plain name", header.Name)
 		}
 		hashHeader(checksum, header)
-		if err := writeFile(fileSystem, fileSystem.PathJoin(directory, header.Name), io.TeeReader(archive, checksum)); err != nil {
+		if header.Name == lockFileName {
+			_, err = io.Copy(checksum, archive)
+		} else {
+			err = writeFile(fileSystem, fileSystem.PathJoin(directory, header.Name), io.TeeReader(archive, checksum))
+		}
+		if err != nil {
 			return fmt.Errorf("unpack %.80q: %w", header.Name, err)
 		}
 	}

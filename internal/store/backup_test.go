@@ -153,3 +153,29 @@ func TestBackupThatRunsOutOfSpaceLeavesTheStoreWorking(t *testing.T) {
 		}
 	}
 }
+
+// callbackReader calls itself when it is read, and has no content.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func TestRestoreRefusesADirectoryThatAnotherRestoreIsFilling(t *testing.T) {
+	archive, options := createTestBackup(t), Options{Directory: t.TempDir()}
+	restoreAgain := callbackReader(func() {
+		if err := Restore(options, bytes.NewReader(archive)); err == nil || !strings.Contains(err.Error(), "another restore") {
+			t.Errorf("the second Restore returned %v", err)
+		}
+	})
+	// The second half follows the archive's own LOCK file.
+	index := bytes.Index(archive, []byte(checksumEntry))
+	requireNoError(t, Restore(options, io.MultiReader(restoreAgain, bytes.NewReader(archive[:index]), restoreAgain, bytes.NewReader(archive[index:]))))
+	restored, err := Open(options)
+	requireNoError(t, err)
+	defer restored.Close()
+	if count := verifyTestRecords(t, restored, backupRecordSize).RecordCount; count != 1 {
+		t.Errorf("%d records were restored, expected 1", count)
+	}
+}

@@ -39,8 +39,7 @@ func syncServerFiles(options Options, names []string) error {
 	var syncs errgroup.Group
 	syncs.SetLimit(maxConcurrentSyncCount)
 	for _, name := range names {
-		// Closing any descriptor of LOCK would release the lock.
-		if !serverFileName.MatchString(name) || name == "LOCK" || name == checkpointDirectory {
+		if !serverFileName.MatchString(name) || name == lockFileName || name == checkpointDirectory {
 			continue
 		}
 		syncs.Go(func() error {

@@ -47,6 +47,8 @@ type Options struct {
 	Logger *slog.Logger
 	// BeforeApply is called before each batch reaches Pebble, with its size in bytes. It is nil outside the simulation.
 	BeforeApply func(size, rowCount int)
+	// heldLock is the lock of Directory, if the caller holds it for longer than the store is open.
+	heldLock *pebble.Lock
 }
 
 func (o Options) withDefaults() Options {
@@ -123,14 +125,16 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the store directory: %w", err)
 	}
-	if s.lock, err = pebble.LockDirectory(options.Directory, options.FS); err != nil {
-		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
+	if s.lock = options.heldLock; s.lock == nil {
+		if s.lock, err = pebble.LockDirectory(options.Directory, options.FS); err != nil {
+			return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
+		}
 	}
 	s.blocks = newBlockCache()
 	defer func() {
 		if err != nil {
 			s.blocks.close()
-			_ = s.lock.Close() // err is the cause
+			_ = s.releaseLock() // err is the cause
 		}
 	}()
 	// pebble.Open needs free space, which the temporary files of a crashed process may occupy.
@@ -183,6 +187,13 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 	s.db = db
 	scheduler.Done()
 	return s, nil
+}
+
+func (s *Store) releaseLock() error {
+	if s.options.heldLock != nil {
+		return nil
+	}
+	return s.lock.Close()
 }
 
 // Batch collects writes that apply atomically. It is not safe for concurrent use. Writes to it
@@ -317,7 +328,7 @@ func (s *Store) Close() error {
 	if s.overlay != nil {
 		return s.GetError()
 	}
-	err := errors.Join(s.db.Close(), s.lock.Close())
+	err := errors.Join(s.db.Close(), s.releaseLock())
 	s.blocks.close()
 	return errors.Join(s.GetError(), err)
 }

@@ -1,5 +1,8 @@
 # Bugs: commands, backups and configuration
 
+- [`config check` accepted unusable addresses of nodes](config-check-accepts-bad-node-addresses.md)
+- [Concurrent edits of the directory or the key file were lost](concurrent-edits-are-lost.md)
+- [An abandoned `restore` deleted the database of a running server](abandoned-restore-deletes-the-database.md)
 - [An unban that the CLI gave up undid the ban of its next run](abandoned-command-undoes-the-next.md)
 - [A backup from a healthy server failed after its own process was paused](backup-fails-after-its-own-pause.md)
 - [A backup waited for ever for a node that hung during the download](backup-hangs-on-a-silent-node.md)
