@@ -313,6 +313,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		IsLogComplete:    r.isFailover(),
 		IsDiskVerified:   r.leadership != nil && r.leadership.HasEveryEntry(),
 		Marker:           logMarker,
+		LateReplays:      &s.lateReplays,
 		BootID:           s.Boot.ID,
 		ElapsedClock:     inheritedClock,
 		HasOtherNodes:    func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },

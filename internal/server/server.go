@@ -104,6 +104,7 @@ type server struct {
 	health        healthState
 	elapsedSource *elapsed.Source
 	panics        panics.Table
+	lateReplays   mirror.LateReplayBackoff
 	// nodes is nil for a server of one node.
 	nodes *nodeState
 

@@ -64,7 +64,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K56 | A malicious server's guests skip the waiting room | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
 | K57 | A malicious server hides or keeps another's members | [Open, with a test](../../test/known-issues/false-refusal-hides-members) | The test covers only the hiding |
 | K58 | A malicious server invents rings, and fills disks with history | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
-| K59 | A hostile mirror interrupts a server with each lost record | [Open, no test](../decisions/failures/one-replay.md) | |
+| K59 | A hostile mirror interrupts a server with each lost record | [Fixed](recovery/mirror-releases-records-singly.md) | At most 11 interruptions in a day |
 | K60 | A thief fills the key archive | [Open, with a test](../../test/known-issues/thief-fills-the-key-archive) | |
 | K61 | A change of `user_claim` in the upgrade from 0.3 goes unnoticed | [Open, no test](../decisions/interfaces/account-owners.md) | |
 | K62 | A replayed mark delays a resume | [Fixed](overload/replayed-resume-mark.md) | [Open](../../test/known-issues/replayed-mark-delays-a-resume) for a replay of the latest mark that has the device's address or overtakes it |

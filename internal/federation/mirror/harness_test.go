@@ -69,6 +69,8 @@ type testServer struct {
 	isPurgePending atomic.Bool
 	// marker, if set, outlives the server's runs.
 	marker *marker.Marker
+	// lateReplays, if set, outlives them too.
+	lateReplays *LateReplayBackoff
 	// directory, if set, replaces that of the federation.
 	directory *directory.Holder
 	// depths has the last depth that Options.AddDepth got for each payload.
@@ -159,7 +161,7 @@ func (f *testFederation) startServer(s *testServer) {
 		WaitForPurge: func(ctx context.Context) error {
 			return store.PurgeCheck(func(context.Context) (bool, []string, error) { return !s.isPurgePending.Load(), nil, nil }).Wait(ctx, f.clock)
 		},
-		Marker: s.marker,
+		Marker: s.marker, LateReplays: s.lateReplays,
 		Require: func(peer string) func() {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }

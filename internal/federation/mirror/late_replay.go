@@ -52,6 +52,9 @@ func (r *recovery) stageRun(run verifiedRun) error {
 func (r *recovery) countReplayable() (counts recordCounts, sources []string) {
 	counts = recordCounts{}
 	for name, s := range r.sessions {
+		if r.options.LateReplays.isDeferred(name, r.options.Clock.Now()) {
+			continue
+		}
 		timeout := fetchTimeout
 		if s.source.hasServedRecords {
 			timeout = chunkTimeout
@@ -100,6 +103,7 @@ func (r *recovery) advanceStaging() error {
 		return r.options.Store.Apply(batch)
 	}
 	batch.CompleteSet(store.FetchedRecords)
+	r.options.LateReplays.recordReplay(sources, r.options.Clock.Now())
 	return cmp.Or(r.options.Store.Apply(batch), r.options.Store.Sync(), fmt.Errorf("%w: from %s", ErrLateRecords, strings.Join(sources, ", ")))
 }
 

@@ -87,6 +87,8 @@ type Options struct {
 	RecordPossibleLoss func() error
 	// Marker outlives the run, and may show whether the store is an old copy. It defaults to an empty one.
 	Marker *marker.Marker
+	// LateReplays outlives the run. It defaults to an empty one.
+	LateReplays *LateReplayBackoff
 	// BootID identifies the machine's boot.
 	BootID uint64
 	// ElapsedClock is set on a leader of several nodes, whose successor continues its waits for mirrors.
@@ -212,6 +214,7 @@ func New(options Options) (*Mirror, error) {
 		options.GetAccountOwners = func() []*pb.AccountOwner { return nil }
 	}
 	options.Marker = cmp.Or(options.Marker, &marker.Marker{})
+	options.LateReplays = cmp.Or(options.LateReplays, &LateReplayBackoff{})
 	if options.AddDepth == nil {
 		options.AddDepth = func(payload []byte, _ uint64) []byte { return payload }
 	}

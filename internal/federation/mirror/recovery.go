@@ -203,8 +203,8 @@ func (r *recovery) canFinish() bool {
 		return false
 	}
 	if r.options.Clock.Now().Sub(r.progressedAt) < fetchTimeout {
-		for _, s := range r.sessions {
-			if s.source.hasAnswered && !s.source.isFaulty && !r.isDrained(s) {
+		for name, s := range r.sessions {
+			if s.source.hasAnswered && !s.source.isFaulty && !r.isDrained(s) && !r.options.LateReplays.isDeferred(name, r.options.Clock.Now()) {
 				return false
 			}
 		}

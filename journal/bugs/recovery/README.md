@@ -53,3 +53,4 @@
 - [A reconnected mirror stayed behind, and receipts were not mirrored](reconnected-mirror-stays-behind.md)
 - [A panic in the load of a join's room ended the process](panic-in-a-prefetched-load.md)
 - [A lost suspension outlasted a reinstatement after a restore](first-rule-hides-a-lost-suspension.md)
+- [A malicious mirror interrupted a server with each lost record](mirror-releases-records-singly.md)

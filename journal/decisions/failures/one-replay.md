@@ -36,7 +36,7 @@ A leader starts the next run inside its term, like a failover without the electi
 - One interruption of the whole server for each source that returns late. It lasts as long as a start's load and the replay. In one simulated run with three
   nodes, where computation takes no time, the edges' confirmations paused for 116 ms. It was not measured on a large server.
 - A room whose graph is slow to attach the records has no roster meanwhile, so its senders withhold frames.
-- A hostile mirror that is the only holder of lost records can release them one at a time, with an interruption for each. The log names it, and a revocation ends that.
+- A hostile mirror that is the only holder of lost records could release them one at a time, with an interruption for each. It now [waits longer each time](../../bugs/recovery/mirror-releases-records-singly.md).
 - An erased stay that a node returns enters the log until the compaction that its replay requests. Release 0.3 filtered it first.
 
 ## Tests
