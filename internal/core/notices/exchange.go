@@ -30,6 +30,7 @@ type peer struct {
 	isUnsent, isRetained bool
 	// waiters are closed once the peer has acknowledged the changes that precede them, or cannot. The last is shared until a page covers it.
 	waiters []chan struct{}
+	pacer   noticePacer
 	linkState
 }
 
@@ -45,6 +46,8 @@ type linkState struct {
 	sentNotices map[string]*pb.Notice
 	// coveredWaiterCount is the waiters that the next acknowledgement closes.
 	coveredWaiterCount int
+	// heldAcknowledgement waits for the end of a pause.
+	heldAcknowledgement *pb.NoticeMessage
 }
 
 // ensurePeer also has the next Flush visit the peer.
@@ -98,7 +101,7 @@ func (t *Table) Flush() {
 	t.logTombstones()
 	t.expireRings()
 	for p := range t.busyPeers {
-		if p.advance(); !p.isRetained {
+		if p.advance(); !p.isRetained && !p.isPaused() {
 			delete(t.busyPeers, p)
 		}
 	}
@@ -109,7 +112,8 @@ func (t *Table) MarkApplied() { t.rows.MarkApplied() }
 
 func (p *peer) advance() {
 	isReachable := p.table.options.Directory.IsActive(p.Name)
-	if isReachable && p.IsLinked() && !p.hasSubscribed {
+	p.sendAcknowledgement()
+	if isReachable && p.IsLinked() && !p.hasSubscribed && !p.isPaused() {
 		p.hasSubscribed = true
 		p.send(&pb.NoticeMessage{Body: &pb.NoticeMessage_Subscription{Subscription: true}})
 	}
@@ -183,9 +187,9 @@ func (t *Table) HandleMessage(serverName string, message *pb.NoticeMessage, writ
 		p.closeAcknowledged(message.ClosedIds)
 		p.closeWaiters(p.coveredWaiterCount)
 	case *pb.NoticeMessage_Page:
-		if p.hasSubscribed {
-			closedIDs := t.applyPage(serverName, body.Page, t.options.Now.Sub(writtenAt))
-			p.send(&pb.NoticeMessage{Body: &pb.NoticeMessage_Acknowledgement{Acknowledgement: true}, ClosedIds: closedIDs})
+		if p.hasSubscribed && p.heldAcknowledgement == nil {
+			p.heldAcknowledgement = newAcknowledgement(t.applyPage(serverName, body.Page, t.options.Now.Sub(writtenAt)))
+			p.sendAcknowledgement()
 		}
 	}
 }
@@ -214,8 +218,14 @@ func (t *Table) applyPage(announcer string, page *pb.NoticePage, age time.Durati
 
 func (t *Table) applyNotice(key store.NoticeKey, notice *pb.Notice, age time.Duration) {
 	next := t.findNotice(key)
-	if !bytes.Equal(next.GetId(), notice.Id) && t.precedesErasure(notice) {
-		t.closeNotice(key, notice)
+	if !bytes.Equal(next.GetId(), notice.Id) {
+		isErased := t.precedesErasure(notice)
+		if isErased {
+			t.closeNotice(key, notice)
+		}
+		if isErased || notice.IsRing {
+			t.peers[key.Announcer].pacer.chargeNotice(t.options.Now)
+		}
 	}
 	if !bytes.Equal(next.GetId(), notice.Id) || notice.IsWithdrawal {
 		next = &pb.Notice{
