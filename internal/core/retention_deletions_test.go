@@ -192,6 +192,88 @@ func TestThirdServerCannotHideALeaveWithAFalseDeletion(t *testing.T) {
 	}
 }
 
+// P3, P6: m tells a, which has restarted, that events in its earlier streams are deleted. next is the first unused number of earlier.
+func TestFalseDeletionInAnEarlierStreamHidesNoMemberOfItsOrigin(t *testing.T) {
+	inventStreams := func(count int, last uint64) func(event.Stream, uint64) []*stream.Deletion {
+		return func(earlier event.Stream, _ uint64) (deletions []*stream.Deletion) {
+			for range count {
+				earlier.Incarnation = NewIncarnation()
+				deletions = append(deletions, &stream.Deletion{Stream: earlier, Ranges: []stream.Range{{First: 1, Last: last}}})
+			}
+			return deletions
+		}
+	}
+	forgeAnchor := func(firstOffset, anchorOffset uint64) func(event.Stream, uint64) []*stream.Deletion {
+		return func(earlier event.Stream, next uint64) []*stream.Deletion {
+			return []*stream.Deletion{{
+				Stream: earlier, Ranges: []stream.Range{{First: next + firstOffset, Last: next + 5}}, Anchor: stream.Anchor{Sequence: next + anchorOffset, Digest: stream.Digest{1}},
+			}}
+		}
+	}
+	for name, forge := range map[string]func(earlier event.Stream, next uint64) []*stream.Deletion{
+		"anchor at the end":       forgeAnchor(0, 5),
+		"anchor beyond the end":   forgeAnchor(0, 1<<40),
+		"anchor beyond a gap":     forgeAnchor(3, 5),
+		"streams without numbers": inventStreams(8*stream.ReuseThreshold, 1<<62),
+		"all streams":             inventStreams(stream.MaxStreamsPerOrigin, 5),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abm, func(f *testFederation) {
+				roomID, devices := f.startCall(abm)
+				a := f.servers["a"]
+				earlier := event.Stream{Origin: "a", Incarnation: a.engine.options.Incarnation, Class: event.ClassCall}
+				restart := func() {
+					a.restart()
+					devices[0].connect(true)
+					time.Sleep(10 * time.Second)
+				}
+				restart()
+				page := &pb.EventBatch{}
+				for _, forged := range forge(earlier, inspectRoom(a, roomID, func(r *rooms.Room) uint64 { return r.GetWatermark(earlier).Complete + 1 })) {
+					page.Deletions = append(page.Deletions, forged.Encode(""))
+				}
+				frame := replication.EncodeFrame(&pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}})
+				must(0, a.engine.handleFrame(f.getLink("a", "m"), federation.LaneHistory, frame, clock.Dating{}))
+				for range 2 {
+					joiner := a.join("new", roomID)
+					time.Sleep(limits.ConvergenceTimeout)
+					f.expectRoster(roomID, abm[:2], "@new:a", "@u:a", "@u:b", "@u:m")
+					joiner.leave()
+					time.Sleep(time.Second)
+					restart()
+				}
+			})
+		})
+	}
+}
+
+// Server b has its anchor beyond the first events, which it has kept, so a cannot adopt it.
+func TestRestoredServerConvergesWithAPeerThatHasDeletedItsLostEvents(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		f.setRetention(map[string]time.Duration{"b": shortPeriod})
+		roomID, _ := f.startCall(abc)
+		a := f.servers["a"]
+		a.visitCall("visitor", roomID)
+		a.join("stayer", roomID)
+		time.Sleep(shortPeriod + 10*time.Second)
+		f.expectCallEventCounts(roomID, "@visitor:a", map[string]int{"b": 0, "c": 2})
+		f.cut("a", "c")
+		a.restartWithEmptyDisk()
+		f.cut("a", "c")
+		time.Sleep(5 * time.Second)
+		a.join("new", roomID)
+		f.connect("a", "c")
+		time.Sleep(limits.ConvergenceTimeout)
+		for _, name := range abc {
+			if users := f.servers[name].listUsers(roomID); !slices.Contains(users, "@new:a") {
+				t.Errorf("the roster on %s is %v, expected @new:a in it", name, users)
+			}
+		}
+		time.Sleep(time.Minute)
+		f.expectRoster(roomID, abc, "@new:a", "@u:b", "@u:c")
+	})
+}
+
 // The lost run's fork lies below the anchor of b, so no union of events can make the digests equal.
 func TestForkBelowADeletionConverges(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {

@@ -105,6 +105,32 @@ func (s Set) HasFinalDeletion(stored *event.Event) bool {
 	return len(ranges) > 0 && ranges[0].First <= stored.Body.Sequence && !ranges[0].IsProvisional
 }
 
+const (
+	// maxOwnDeletedSequence is centuries of events at a peer's highest rate, and far below maxSequence.
+	maxOwnDeletedSequence = 1 << 48
+	// maxOwnStreamCount is twice what a server has without rollbacks. Peers fetch that many streams in one exchange.
+	maxOwnStreamCount = 4 * ReuseThreshold
+)
+
+// RestrictOwnDeletion returns the part of claimed that this server may adopt on a peer's word. s has its own streams.
+//
+// Invariant: no claim keeps this server from stating a digest of each of its streams, without which its renewals apply nowhere, or
+// from writing further events. Peers that have another digest adopt the origin's; see AnchorAtOrigin.
+func (s Set) RestrictOwnDeletion(claimed *Deletion) *Deletion {
+	if claimed.HasRangeAfter(maxOwnDeletedSequence) || s.Find(claimed.Stream) == nil && len(s) >= maxOwnStreamCount {
+		return &Deletion{Stream: claimed.Stream}
+	}
+	restricted, complete := *claimed, s.GetWatermark(claimed.Stream).Complete
+	skipped := claimed.Skip(complete)
+	if restricted.Anchor.Sequence > skipped {
+		restricted.Anchor = Anchor{}
+	}
+	if restricted.Anchor.Sequence == 0 && complete == 0 && skipped > 0 {
+		restricted.Anchor = Anchor{Sequence: skipped, Digest: Digest{1}} // The digest of no event is zero, which means unknown.
+	}
+	return &restricted
+}
+
 // skipDeleted advances Complete over deleted events.
 func (p *Position) skipDeleted() {
 	if skipped := p.Deletion.Skip(p.Complete); skipped > p.Complete {

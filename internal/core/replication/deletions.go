@@ -105,6 +105,9 @@ func (m *Machine) HandleDeletions(sender *Origin, deletions []*stream.Deletion) 
 		sender.advanceAudit(deletion)
 		writer := m.EnsureOrigin(r, deletion.Stream.Origin)
 		isOwnLost := writer == r.Own && deletion.Stream.Incarnation != m.self.incarnation
+		if isOwnLost {
+			deletion = writer.Streams.RestrictOwnDeletion(deletion)
+		}
 		after := writer.Streams.GetWatermark(deletion.Stream).Complete
 		if writer == sender && mayLackLeaves {
 			after = 0
