@@ -14,7 +14,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K6 | A mirror of 0.3 reports no rollback | [Fixed](upgrades/faults-beside-release-0.3.md) | |
 | K7 | A snapshot of memory undoes mirrored writes | [Open, with a test](../../test/known-issues/memory-snapshot-undoes-a-ban) | |
 | K8 | A rolled-back majority resumes a leaver | [Open, with a test](../../test/known-issues/rolled-back-majority-resumes-a-leaver) | |
-| K9 | A retirement revokes an honest event | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | |
+| K9 | A retirement revokes an honest event | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | [What was tried](federation/open-powers-of-one-server.md) |
 | K10 | An event that lost in a fork of room version 2 stays lost | [Open, no test](../decisions/roster/room-version-2-migration.md) | Its case beside 0.3 is fixed |
 | K11 | A late closing ends a later joiner | [Fixed](moderation/final-reason-is-withdrawn.md) | |
 | K12 | A restart returns an ended member | [Fixed](moderation/final-reason-is-withdrawn.md) | |
@@ -52,26 +52,26 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K44 | One violation of P7 on a starved worker | [Open, no test](../decisions/speed/generator-speed.md) | Never reproduced |
 | K45 | A restart just after a peer's drops a live member | [Fixed](recovery/unproven-members.md) | |
 | K46 | A stolen key before its retirement | [Open, with a test](../../test/known-issues/stolen-key-before-its-retirement) | Impossible before the report |
-| K47 | A malicious retirement revokes bans | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | |
+| K47 | A malicious retirement revokes bans | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | [What was tried](federation/open-powers-of-one-server.md) |
 | K48 | Withheld promotions delay a ban | [Fixed](federation/chain-of-promotions-delays-a-ban.md) | [Open](../../test/known-issues/hostile-server-delays-a-ban) while the receiver also lacks the chain's first promotion |
 | K49 | A grant exhausts the stamps | [Fixed](moderation/grant-exhausts-the-stamps.md) | Not beside a server of release 0.4 |
 | K50 | Two servers split a room | [Open, with a test](../../test/known-issues/colluders-split-a-room) | |
-| K51 | Colluding servers make a room slow for good | [Open, no test](../../internal/graph/README.md#colluding-servers) | |
+| K51 | Colluding servers make a room slow for good | [Open, with a test](../../test/known-issues/colluders-slow-a-room) | [What was tried](federation/open-powers-of-one-server.md) |
 | K52 | A former moderator's server withholds keys | [Open, with a test](../../test/known-issues/former-moderator-withholds-keys) | [Fixed](federation/former-moderator-withholds-keys.md) for keys, once the owner has demoted that moderator |
-| K53 | A former owner's server takes the room back | [Open, with a test](../../test/known-issues/former-owner-takes-the-room-back) | |
-| K54 | A server backdates a departed user's acts | [Open, with a test](../../test/known-issues/departed-moderator-backdates-a-ban) | |
+| K53 | A former owner's server takes the room back | [Open, with a test](../../test/known-issues/former-owner-takes-the-room-back) | [What was tried](federation/open-powers-of-one-server.md) |
+| K54 | A server backdates a departed user's acts | [Open, with a test](../../test/known-issues/departed-moderator-backdates-a-ban) | [What was tried](federation/open-powers-of-one-server.md) |
 | K55 | A withheld parent delays a lock | [Fixed](federation/withheld-parent-delays-a-lock.md) | |
-| K56 | A malicious server's guests skip the waiting room | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
-| K57 | A malicious server hides or keeps another's members | [Open, with a test](../../test/known-issues/false-refusal-hides-members) | The test covers only the hiding |
-| K58 | A malicious server invents rings, and fills disks with history | [Open, no test](../../internal/core/README.md#a-malicious-peer) | |
+| K56 | A malicious server's guests skip the waiting room | [Open, with a test](../../test/known-issues/server-admits-its-own-guests) | [What was tried](federation/open-powers-of-one-server.md) |
+| K57 | A malicious server hides or keeps another's members | [Open, with a test](../../test/known-issues/false-refusal-hides-members) | And [one for the keeping](../../test/known-issues/replayed-runs-keep-members). False deletions are [fixed](federation/false-deletion-hides-an-origin.md). [What was tried](federation/open-powers-of-one-server.md) |
+| K58 | A malicious server invents rings, and fills disks with history | [Open, with a test](../../test/known-issues/server-rings-without-a-limit) | And [one for the history](../../test/known-issues/server-fills-a-disk). A peer's rings are [bounded](federation/invented-rings.md). [What was tried](federation/open-powers-of-one-server.md) |
 | K59 | A hostile mirror interrupts a server with each lost record | [Fixed](recovery/mirror-releases-records-singly.md) | At most 11 interruptions in a day |
-| K60 | A thief fills the key archive | [Open, with a test](../../test/known-issues/thief-fills-the-key-archive) | |
-| K61 | A change of `user_claim` in the upgrade from 0.3 goes unnoticed | [Open, no test](../decisions/interfaces/account-owners.md) | |
+| K60 | A thief fills the key archive | [Open, with a test](../../test/known-issues/thief-fills-the-key-archive) | [What was tried](federation/open-powers-of-one-server.md) |
+| K61 | A change of `user_claim` in the upgrade from 0.3 goes unnoticed | [Open, with a test](../../test/known-issues/claim-changes-in-an-upgrade) | [What was tried](federation/open-powers-of-one-server.md) |
 | K62 | A replayed mark delays a resume | [Fixed](overload/replayed-resume-mark.md) | [Open](../../test/known-issues/replayed-mark-delays-a-resume) for a replay of the latest mark that has the device's address or overtakes it |
 | K63 | A local user fills the operator's socket | [Fixed](commands/local-user-blocks-commands.md) | |
 | K64 | LiveKit's cryptor plays replays, and its keys never expire | [Open, no test](../../docs/threat-model.md#an-sfu-or-the-network) | [Fixed](sdks/livekit-sfu-forges-frames.md) in browsers. Open with `NewLiveKitKeys`, whose cryptor is not in this repository |
 | K65 | An invite needs no level in room version 3 | [Open, with a test](../../test/known-issues/member-invites-in-version-3) | [Fixed](upgrades/faults-beside-release-0.3.md) for honest servers |
-| K66 | A member forges frames, and a home server invents devices | [Open, no test](../../docs/threat-model.md) | |
+| K66 | A member forges frames, and a home server invents devices | [Open, with a test](../../test/known-issues/member-forges-a-frame) | [What was tried](federation/open-powers-of-one-server.md) |
 | K67 | A wipe before the first copy blocks the start | [Open, with a test](../../test/known-issues/wipe-before-the-first-copy) | |
 | K68 | A reboot waits for a dead mirror | [Open, no test](../decisions/failures/mirror-quorums.md) | The promises require that wait |
 | K69 | Exports fail without a read limit | [Open, with a test](../../test/known-issues/exit-without-a-read-limit) | |

@@ -31,3 +31,6 @@
 - [A withheld parent delayed a lock](withheld-parent-delays-a-lock.md)
 - [A long chain of promotions delayed a ban](chain-of-promotions-delays-a-ban.md)
 - [A former moderator's server withheld keys until it was revoked](former-moderator-withholds-keys.md)
+- [A malicious server filled another's memory and log with notices](invented-rings.md)
+- [A false deletion removed a restarted server's members from every other roster](false-deletion-hides-an-origin.md)
+- [What a malicious server can still do, and why](open-powers-of-one-server.md) (open)
