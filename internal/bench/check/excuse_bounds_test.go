@@ -2,6 +2,7 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -100,6 +101,21 @@ func TestEventMustSurviveOnAServerThatHasShownIt(t *testing.T) {
 				expectViolation(t, h.finish(), RuleEventNotDurable, test.isViolation)
 			})
 		}
+	}
+}
+
+// The snapshots have the member's join, and precede its leave.
+func TestServerThatIsRolledBackHasNoCopyOfALeaveThatItHasShown(t *testing.T) {
+	for age, isViolation := range map[time.Duration]bool{5 * time.Second: false, 100 * time.Millisecond: true} {
+		rollback := newFault(Rollback, 21, 22, 2)
+		rollback.Age = age
+		h := newHistory(t, newFault(Partition, 15, 19, 0), newFault(Wipe, 21, 22, 0), rollback)
+		h.advanceTo(20)
+		h.alice.RecordLeaveRequest(h.now)
+		h.alice.RecordLeaveReceipt(h.now, &pb.Receipt{EventId: []byte("lost")})
+		h.changeRosters(h.alice, hangUp, 0, 2)
+		h.advanceTo(23)
+		expectViolation(t, h.finish(), RuleEventNotDurable, isViolation)
 	}
 }
 

@@ -207,7 +207,7 @@ func (c *Call) hasShownCopy(r receipt) bool {
 	isCopy := func(holder *roomServer, requestedAt, shownAt time.Duration) bool {
 		loss, _ := c.timeline.findDiskLoss(r.server, requestedAt)
 		return holder.number != r.server && max(shownAt, r.at) < loss.start && holder.isInRoom() && holder.enteredAt <= shownAt &&
-			!c.timeline.HasDiskLoss(holder.number, requestedAt, never)
+			!c.timeline.HasDiskLoss(holder.number, requestedAt, never) && !c.timeline.HasDiskLoss(holder.number, shownAt, never)
 	}
 	m := r.subject
 	if m == nil {

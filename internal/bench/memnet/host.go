@@ -34,8 +34,8 @@ type Host struct {
 
 	isPaused, isThrottled, isPoweredOff bool
 	resumed                             condition
-	// lostConns are the connections that PowerOff ended without telling their peers.
-	lostConns []*conn
+	// lostPipes has the outbound pipes of the connections that ended without telling their peers.
+	lostPipes []*pipe
 }
 
 type address struct {
@@ -207,29 +207,48 @@ func (h *Host) setStopFlag(flag *bool, isSet bool) {
 // Crash closes the host's listeners and resets its connections, like the death of its process. It
 // ends a Pause.
 func (h *Host) Crash() {
-	h.PowerOff()
+	h.Disconnect()
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
-	for _, c := range h.lostConns {
-		c.outbound.endStream(syscall.ECONNRESET)
+	for _, lost := range h.lostPipes {
+		lost.endStream(syscall.ECONNRESET)
 	}
-	h.isPoweredOff, h.lostConns = false, nil
+	h.isPoweredOff, h.lostPipes = false, nil
 }
 
-// PowerOff closes the host's listeners and connections without telling any peer, and loses what the
-// host had in flight. Dials to it hang until PowerOn. It ends a Pause.
-func (h *Host) PowerOff() {
+// Disconnect is the first step of both Crash and PowerOff. It closes the host's listeners and connections without telling
+// any peer, and loses what those had in flight. It ends a Pause.
+func (h *Host) Disconnect() {
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
 	h.isPoweredOff, h.isPaused = true, false
 	h.resumed.wakeAll()
 	for c := range h.conns {
-		c.outbound.dropSegmentsInFlight()
+		h.abortPipe(c.outbound)
 		c.markClosed()
-		h.lostConns = append(h.lostConns, c)
 	}
 	for _, l := range h.listeners {
 		l.markClosed()
+	}
+}
+
+func (h *Host) abortPipe(outbound *pipe) {
+	outbound.dropSegmentsInFlight()
+	h.lostPipes = append(h.lostPipes, outbound)
+}
+
+// PowerOff is Disconnect, and also loses what the kernel had yet to deliver of connections that were closed earlier. Dials
+// to the host hang until PowerOn.
+func (h *Host) PowerOff() {
+	h.Disconnect()
+	h.network.mutex.Lock()
+	defer h.network.mutex.Unlock()
+	for _, route := range h.network.paths {
+		for p := range route.pipes {
+			if end := p.getEnd(); p.writer == h && end.err != nil && !hasPassed(end.arrivesAt) {
+				h.abortPipe(p)
+			}
+		}
 	}
 }
 
@@ -237,13 +256,13 @@ func (h *Host) PowerOff() {
 func (h *Host) PowerOn() {
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
-	for _, c := range h.lostConns {
-		c.inbound.isResetOnWrite = true
-		if len(c.inbound.segments) > 0 {
-			c.outbound.endStream(syscall.ECONNRESET)
+	for _, lost := range h.lostPipes {
+		lost.reverse.isResetOnWrite = true
+		if len(lost.reverse.segments) > 0 {
+			lost.endStream(syscall.ECONNRESET)
 		}
 	}
-	h.isPoweredOff, h.lostConns = false, nil
+	h.isPoweredOff, h.lostPipes = false, nil
 }
 
 type listener struct {

@@ -133,6 +133,26 @@ func TestPowerOffIsSilentUntilWriteAfterPowerOn(t *testing.T) {
 	})
 }
 
+// A kernel retransmits the rest of a closed connection after the death of its process, but not after a power loss.
+func TestClosedConnectionSurvivesOnlyACrash(t *testing.T) {
+	for _, losesPower := range []bool{false, true} {
+		runConnected(t, Conditions{Latency: latency}, func(t *testing.T, f fixture) {
+			f.Cut("a", "b")
+			writeBytes(t, f.server, 1)
+			f.server.Close()
+			if losesPower {
+				f.GetHost("b").PowerOff()
+				f.HealAll()
+				expectRead(t, f.client, 1, time.Minute, os.ErrDeadlineExceeded)
+			} else {
+				f.GetHost("b").Crash()
+				f.HealAll()
+				expectRead(t, f.client, 1, latency, nil)
+			}
+		})
+	}
+}
+
 func TestStreamIsIntactUnderChangingConditions(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		chunks := rapid.SliceOf(rapid.SliceOf(rapid.Byte())).Draw(t, "chunks")

@@ -21,13 +21,14 @@ import (
 // while a goroutine waits for a mutex. Below this size the smallest memtable is far from full.
 const maxDelayedLogSize = 64 << 10
 
-// isRotatingLog reports whether the caller syncs a log for its rotation. One large batch causes that below maxDelayedLogSize too.
+// isRotatingLog reports whether the caller syncs a log for its rotation, or for the close of the database, which holds the same
+// mutex. One large batch causes a rotation below maxDelayedLogSize too.
 func isRotatingLog() bool {
 	var counters [24]uintptr
 	frames := runtime.CallersFrames(counters[:runtime.Callers(0, counters[:])])
 	for hasMore := true; hasMore; {
 		var frame runtime.Frame
-		if frame, hasMore = frames.Next(); strings.HasSuffix(frame.Function, ".rotateWAL") {
+		if frame, hasMore = frames.Next(); strings.HasSuffix(frame.Function, ".rotateWAL") || strings.HasSuffix(frame.Function, ".(*DB).Close") {
 			return true
 		}
 	}

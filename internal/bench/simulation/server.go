@@ -233,7 +233,7 @@ func (s *Server) stop(cause string, disconnect func(), clone func(*vfs.MemFS) *v
 		return
 	}
 	s.logger.Info("FAULT " + cause)
-	s.host.PowerOff()
+	s.host.Disconnect()
 	s.marker = s.marker.Clone() // It precedes the files, which must have its position.
 	s.files = clone(s.files)
 	stopped.cancel()

@@ -20,3 +20,4 @@
 - [The race detector failed on fixtures, and never saw production socket I/O](races-in-fixtures.md)
 - [A test's unsaved uses sometimes reached a mirror](unsaved-uses-reach-a-mirror.md)
 - [The checker demanded an addition that a leave had superseded](checker-demands-a-superseded-addition.md)
+- [The simulation and the checker kept copies that a fault had destroyed](simulated-losses-keep-copies.md)
