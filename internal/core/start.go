@@ -116,8 +116,8 @@ func (e *Engine) loadActiveRooms() error {
 	defer cancel()
 	startedAt := e.options.Clock.Now()
 	if err := cmp.Or(e.adoptRooms(listDeferredRooms(e)), e.awaitLoads(ctx)); err != nil {
-		// Unlike e.loop.Err, the store's error wraps its cause, by which the caller recognises a full disk.
-		return cmp.Or(e.options.Store.GetError(), err)
+		// The engine has stopped. Unlike err, these wrap their cause, by which the caller recognises a failing disk.
+		return cmp.Or(e.options.Store.GetError(), e.loop.StoreError, err)
 	}
 	e.options.Logger.Info("the active rooms have been loaded", "duration", e.options.Clock.Now().Sub(startedAt).Round(time.Millisecond), e.options.Metrics.describeLaneDurations())
 	return nil

@@ -31,6 +31,7 @@ import (
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	"github.com/rollcall/rollcall/internal/platform/paged"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -80,6 +81,12 @@ func (e startError) Unwrap() error { return e.error }
 
 func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// isDiskFailure reports whether err shows a full or failing disk, which can recover without a change of the store.
+func isDiskFailure(err error) bool {
+	_, isPageError := errors.AsType[*paged.FileError](err)
+	return isPageError || isDiskFull(err) || errors.Is(err, syscall.EIO)
 }
 
 // listSigningKeys reads the key file again, since a directory can name a new key before the

@@ -303,7 +303,7 @@ func (s *server) applyDefaults() error {
 }
 
 // supervise starts one run after another. A first run that cannot start is a mistake of the
-// operator's, unless its disk is full.
+// operator's, unless its disk is full or failing.
 func (s *server) supervise(ctx context.Context) error {
 	defer s.setRun(nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", s.Config.ServerName))
 	if s.Config.Nodes.ServesOnlyDevices {
@@ -321,7 +321,7 @@ func (s *server) supervise(ctx context.Context) error {
 		if (keyGuard{s}).awaitCurrentKey(ctx, err) {
 			continue
 		}
-		if startErr, ok := errors.AsType[startError](err); ok && (isFirst && !isDiskFull(err) || startErr.isPermanent) {
+		if startErr, ok := errors.AsType[startError](err); ok && (isFirst && !isDiskFailure(err) || startErr.isPermanent) {
 			return err
 		}
 		if errors.Is(err, mirror.ErrOldDisk) || errors.Is(err, mirror.ErrLateRecords) {

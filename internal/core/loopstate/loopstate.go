@@ -26,6 +26,8 @@ type State struct {
 	Now clock.Time
 	// Err is the cause of the first Stop.
 	Err error
+	// StoreError is nil, or the argument of the CheckStore that set Err. Err does not wrap it.
+	StoreError error
 	// checkpointsRequestedAt is the time of RequestCheckpoints, or zero.
 	checkpointsRequestedAt, nextCheckpointAt clock.Time
 	stepCount                                uint64
@@ -84,8 +86,8 @@ func (s *State) ApplyWrites() {
 // CheckStore stops the engine if err, from the store, is not nil. The caller may carry on with a
 // zero result, since nothing that it does afterwards is written or released.
 func (s *State) CheckStore(err error) {
-	if err != nil {
-		s.Stop(NewStorageError(err))
+	if err != nil && s.Err == nil {
+		s.Err, s.StoreError = NewStorageError(err), err
 	}
 }
 

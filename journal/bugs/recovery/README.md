@@ -54,3 +54,4 @@
 - [A panic in the load of a join's room ended the process](panic-in-a-prefetched-load.md)
 - [A lost suspension outlasted a reinstatement after a restore](first-rule-hides-a-lost-suspension.md)
 - [A malicious mirror interrupted a server with each lost record](mirror-releases-records-singly.md)
+- [A disk error during the first load ended the process](failing-disk-ends-a-start.md)
