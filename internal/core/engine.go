@@ -204,6 +204,7 @@ func New(options Options) (*Engine, error) {
 		IsBehind: func(p *replication.Peer) bool {
 			return e.calls.IsOverloaded() || e.rooms.Deferred.Count() > 0 || e.peerPriority.lateAt[p.Name] != 0
 		},
+		HasKnownLoss:    func() bool { return e.rooms.GetLogStatus() == recovery.LogTruncated },
 		ServerStartedAt: e.recovery.GetStartTime(), CreatedAt: options.Clock.Now(),
 	})
 	rules, err := options.Store.ListAccessRules()

@@ -5,13 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/core/inbound"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 const (
-	latePeerWait = inbound.LateWait
+	latePeerWait = replication.LateWait
 	// latePeerTimeout ends the lateness of a peer of which no further message is applied.
 	latePeerTimeout = 3 * time.Second
 	// mirrorPacingInterval is the least time for each join or update while the mirrors are behind.

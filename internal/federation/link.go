@@ -73,6 +73,8 @@ type EventProgress struct {
 	ConsumedCost int64
 	// IsWaiting is set while a message is arriving, or waits for the Handler.
 	IsWaiting bool
+	// OldestReceivedAt is the arrival of the first complete message that the Handler has not finished, or zero.
+	OldestReceivedAt clock.Time
 }
 
 // GetEventProgress returns the zero value for nil, and for a Link without a handshake.
@@ -84,6 +86,9 @@ func GetEventProgress(link Link) (progress EventProgress) {
 	lane := &s.inbound[LaneEvents]
 	lane.mutex.Lock()
 	progress.ConsumedCost, progress.IsWaiting = lane.consumedCost.Load(), len(lane.messages) > 0 || lane.hasBegun.Load()
+	if len(lane.messages) > 0 {
+		progress.OldestReceivedAt = lane.messages[0].ReceivedAt
+	}
 	lane.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

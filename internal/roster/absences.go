@@ -106,6 +106,18 @@ func (o *Origin) HasHiddenAbsentEntry() bool {
 	return false
 }
 
+// ExpireUnresumed hides the unresumed entries whose last renewal precedes renewedBefore, and reports whether it has hidden any.
+// The renewal that follows its resume shows such an entry again.
+func (o *Origin) ExpireUnresumed(renewedBefore clock.Time) bool {
+	shownCount := o.CountShown()
+	for _, entry := range o.entries {
+		if o.IsUnresumed(entry) && o.GetEntryRenewedAt(entry) < renewedBefore {
+			o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
+		}
+	}
+	return o.CountShown() < shownCount
+}
+
 // HasAbsences reports whether any origin has an absent entry, on which servers may differ for a few seconds.
 func (r *Roster) HasAbsences() bool {
 	return slices.ContainsFunc(r.origins, func(o *Origin) bool { return o.absences != nil })
@@ -113,6 +125,9 @@ func (r *Roster) HasAbsences() bool {
 
 // IsAbsent reports whether GetAbsences names entry.
 func (o *Origin) IsAbsent(entry *Entry) bool { return o.getAbsence(entry) != Present }
+
+// IsUnresumed reports whether it names entry as Unresumed.
+func (o *Origin) IsUnresumed(entry *Entry) bool { return o.getAbsence(entry) == Unresumed }
 
 func (o *Origin) getAbsence(entry *Entry) Absence {
 	if o.absences == nil {

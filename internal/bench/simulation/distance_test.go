@@ -212,6 +212,13 @@ func (f *nodeFixture) requireJoinAcrossAFailover(lead time.Duration, prepareFail
 
 // listWatchedDevices returns the device IDs in the first response of a new WatchRosters stream.
 func (f *fixture) listWatchedDevices(server int) (deviceIDs []string) {
+	for _, change := range f.readFirstRosters(server).Changes {
+		deviceIDs = append(deviceIDs, change.DeviceId)
+	}
+	return deviceIDs
+}
+
+func (f *fixture) readFirstRosters(server int) *pb.WatchRostersResponse {
 	ctx, cancel := context.WithTimeout(f.Context(), limits.ConvergenceTimeout)
 	defer cancel()
 	stream, err := f.newOperatorClient(server).WatchRosters(ctx, &pb.WatchRostersRequest{})
@@ -220,10 +227,7 @@ func (f *fixture) listWatchedDevices(server int) (deviceIDs []string) {
 	if !stream.Receive() {
 		f.Fatal(stream.Err())
 	}
-	for _, change := range stream.Msg().Changes {
-		deviceIDs = append(deviceIDs, change.DeviceId)
-	}
-	return deviceIDs
+	return stream.Msg()
 }
 
 // P3: a new link to the leaver's server takes longer than limits.RecoveryTimeout.

@@ -2,14 +2,11 @@ package inbound
 
 import (
 	"slices"
-	"time"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-// LateWait is the wait of a message within this server from which its peer is late. A key needs a renewal of under 6 s (P5).
-const LateWait = 500 * time.Millisecond
 
 // dropSuperseded removes each late renewal and periodic summary that a later one replaces, so that they do not add up in a backlog.
 // Any other input ends a series, since a renewal dates the leave that follows it, and admits the join that precedes it.
@@ -27,7 +24,7 @@ func dropSuperseded(inputs []Input, now clock.Time) []Input {
 }
 
 func (input Input) isLate(now clock.Time) bool {
-	return input.ArrivedAt != 0 && now.Sub(input.ArrivedAt) >= LateWait
+	return input.ArrivedAt != 0 && now.Sub(input.ArrivedAt) >= replication.LateWait
 }
 
 // laterInputs describes the inputs that remain of a series, from its end backwards.

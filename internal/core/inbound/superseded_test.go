@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -34,10 +35,10 @@ func TestOnlyLateAndSupersededInputsAreDropped(t *testing.T) {
 	for letters, expected := range map[string]string{
 		"rrRr": "Rr", "RrR": "R", "rprp": "rp", "srtsrsr": "tsr", "srs": "srs", "spsr": "spsr", "rrerr": "rer", "qrqr": "qrqr", "ses": "ses",
 	} {
-		if selected := selectInputs(letters, LateWait); selected != expected {
+		if selected := selectInputs(letters, replication.LateWait); selected != expected {
 			t.Errorf("of the late inputs %s, %s remain, expected %s", letters, selected, expected)
 		}
-		if selected := selectInputs(letters, LateWait-time.Millisecond); selected != letters {
+		if selected := selectInputs(letters, replication.LateWait-time.Millisecond); selected != letters {
 			t.Errorf("of the timely inputs %s, %s remain, expected all", letters, selected)
 		}
 	}

@@ -15,12 +15,17 @@ import (
 // maxTimelyCommitDelay is the age at which a renewal must be sent, or it is outdated before the next one.
 const maxTimelyCommitDelay = limits.MaxAdditionAge - limits.RenewalInterval
 
+// LateWait is the wait of a message within this server from which its peer is late. A key needs a renewal of under 6 s (P5).
+const LateWait = 500 * time.Millisecond
+
 // LinkSample is the state of a peer's link at one tick. It is zero without a link.
 type LinkSample struct {
 	RoundTrip time.Duration
 	// ConsumedCost grows with each message on the events lane. IsWaiting is set while one has begun to arrive and is not applied.
 	ConsumedCost int64
 	IsWaiting    bool
+	// OldestReceivedAt is the arrival of the first complete one that is not applied, or zero.
+	OldestReceivedAt clock.Time
 }
 
 // linkActivity is what UpdateCutOff has observed of the present link.
@@ -32,6 +37,10 @@ type linkActivity struct {
 	receivedAt clock.Time
 	// hasSlowCommits is set if the peer's own commit delayed its last renewal, and no queue did. Its leaves then arrive as they are recorded.
 	hasSlowCommits bool
+	// isBacklogged is set if a message was waiting in this server for LateWait within the last outageThreshold, in which the next
+	// renewal arrives. backloggedAt is the last tick at which one was.
+	isBacklogged bool
+	backloggedAt clock.Time
 }
 
 // recordRenewal follows a renewal that states confirmedAt, and was sent at sentAt.
@@ -48,11 +57,18 @@ func (p *Peer) UpdateCutOff(outages *roomsync.Outages, sample LinkSample, now cl
 	if sample.IsWaiting || sample.ConsumedCost > link.consumedCost {
 		link.consumedCost, link.receivedAt = sample.ConsumedCost, now
 	}
+	if sample.OldestReceivedAt != 0 && now.Sub(sample.OldestReceivedAt) >= LateWait {
+		link.backloggedAt = now
+	}
+	link.isBacklogged = link.backloggedAt != 0 && now.Sub(link.backloggedAt) <= outageThreshold
 	// Each commit of a peer ends with a renewal, so one that sends none has no commit. Until the first on a link, the peer may be
 	// in a crash loop, and its other messages promise none.
-	heardAt := p.heardAt
-	if sample.IsWaiting || p.isLinked && p.heardAt >= p.linkedAt {
-		heardAt = max(heardAt, link.receivedAt)
+	if p.isLinked && p.heardAt >= p.linkedAt {
+		p.activeAt = max(p.activeAt, link.receivedAt)
+	}
+	heardAt := max(p.heardAt, p.activeAt)
+	if sample.IsWaiting {
+		heardAt = now
 	}
 	hasListened := now.Sub(outages.GetEndTime()) >= roomsync.AnswerTimeout || !p.isLinked && outages.IsSilent(p.Name, false, now)
 	isCommitting := link.hasSlowCommits && link.receivedAt.Sub(p.heardAt) <= limits.RenewalInterval // Later messages may be part of a backlog.

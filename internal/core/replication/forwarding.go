@@ -206,6 +206,7 @@ func (m *Machine) applyForwardedRenewal(o *Origin) {
 		m.detachOrigin(o)
 		m.awaitRenewal(o)
 		o.omitExcludedEntries(forwarded)
+		m.refuseStaleEntries(o, forwarded)
 		o.Entries.ApplyForwarded(forwarded.renewedAt, forwarded.entryRenewedAt, m.now)
 		m.MarkDirty(o.Room)
 	}

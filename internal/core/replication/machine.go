@@ -29,6 +29,8 @@ type Options struct {
 	GetEventAllowance func(*Peer) int
 	// IsBehind reports whether this server has more work than it can do in time, or is late with the messages of p.
 	IsBehind func(p *Peer) bool
+	// HasKnownLoss reports whether there is evidence that the store lacks writes from before ServerStartedAt.
+	HasKnownLoss func() bool
 }
 
 // Directory knows the servers of the federation. An active one is listed and not revoked.

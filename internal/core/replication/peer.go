@@ -48,6 +48,8 @@ type Peer struct {
 	// isCutOff is the last result of UpdateCutOff, and publishedIsCutOff the one that the edges have.
 	isCutOff, publishedIsCutOff bool
 	activity                    linkActivity
+	// activeAt is the last linkActivity.receivedAt of a link that had carried a renewal. It outlasts that link, whose backlog may have leaves.
+	activeAt clock.Time
 
 	isLinked bool
 	linkedAt clock.Time

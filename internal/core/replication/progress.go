@@ -7,6 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -87,14 +88,21 @@ func (r *Room) GetEntryProgress(isAwaited func(*Peer) bool) roomsync.Progress {
 	})
 }
 
+// awaitsQueuedRenewal reports whether the roster hides entries whose renewal may be waiting in this server's own queues (P6).
+func (o *Origin) awaitsQueuedRenewal() bool {
+	return o.Peer.activity.isBacklogged && o.awaitsRenewal() && o.Entries.CountShown() < o.Entries.CountEntries()
+}
+
 // GetOutageProgress is incomplete while a participant's own events from before endedAt, or its grants, are being fetched. It is Missing
-// if they, or those that a third server has named, may have the leave of a shown entry, which expires after limits.EntryTTL.
-func (r *Room) GetOutageProgress(endedAt clock.Time) roomsync.Progress {
+// if they, or those that a third server has named, may have the leave of a shown entry, which expires after limits.EntryTTL. For as
+// long, it is also Missing while the participant's first renewal waits in this server.
+func (r *Room) GetOutageProgress(endedAt, now clock.Time) roomsync.Progress {
 	hasBacklogOf := r.newBacklogFilter()
 	return r.computeProgress(nil, func(remote *Origin) roomsync.Progress {
 		switch isRenewed := remote.Entries.GetLatestRenewalTime() >= endedAt; {
 		case !r.Own.IsParticipant || !remote.IsParticipant:
-		case !isRenewed && remote.Entries.CountShown() > 0 && (remote.lacksStatedEvents() || hasBacklogOf(remote)):
+		case !isRenewed && remote.Entries.CountShown() > 0 && (remote.lacksStatedEvents() || hasBacklogOf(remote)),
+			!isRenewed && remote.awaitsQueuedRenewal() && now.Sub(endedAt) < limits.EntryTTL:
 			return roomsync.Missing
 		case !isRenewed && remote.lacksStatedEvents(), remote.hasGrantBacklog():
 			return roomsync.Fetching
@@ -106,7 +114,7 @@ func (r *Room) GetOutageProgress(endedAt clock.Time) roomsync.Progress {
 // ListSyncPeers implements roomsync.Facts.ListPeers. A renewal follows all that its sender has pushed since its summary.
 func (r *Room) ListSyncPeers(yield func(roomsync.Peer) bool) {
 	for _, remote := range r.ListRemoteOrigins() {
-		peer := roomsync.Peer{Name: remote.Peer.Name, IsLinked: remote.Peer.isLinked, HasShownEntries: remote.Entries.CountShown() > 0}
+		peer := roomsync.Peer{Name: remote.Peer.Name, IsLinked: remote.Peer.isLinked, HasShownEntries: remote.Entries.CountShown() > 0 || remote.awaitsQueuedRenewal()}
 		if remote.hasSummary || remote.hasRefused {
 			peer.NamedAt = max(remote.summarizedAt, remote.Peer.ConfirmedAt)
 		}

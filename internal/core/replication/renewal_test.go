@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -137,6 +138,24 @@ func TestRenewalsThatWaitOnAThinLinkAreNotRequestedFromOthers(t *testing.T) {
 		s.SetTime(s.now.Add(test.silence))
 		if isRequested := len(s.listUnreachableOrigins()) > 0; isRequested != test.isRequested {
 			t.Errorf("%s: isRequested is %t, expected %t", name, isRequested, test.isRequested)
+		}
+	}
+}
+
+// P3: the backlog of the old link may have a leave, and a reader gets the members of a cut-off peer without evidence.
+func TestPeerWithABacklogIsNotCutOffByTheReplacementOfItsLink(t *testing.T) {
+	s := newTranscript(t, "a", "b")
+	p, outages := s.EnsurePeer("b"), roomsync.NewOutages(s.now, nil)
+	s.advanceTime(limits.ConvergenceTimeout)
+	s.receiveRenewal("b")
+	s.advanceTime(limits.ConvergenceTimeout)
+	p.UpdateCutOff(outages, LinkSample{ConsumedCost: 1}, s.now)
+	s.HandleLinkDown(p)
+	s.HandleLinkUp(p)
+	for _, isCutOff := range []bool{false, true} {
+		s.advanceTime(3 * time.Second)
+		if p.UpdateCutOff(outages, LinkSample{}, s.now); p.isCutOff != isCutOff {
+			t.Errorf("isCutOff is %t %v after the last message, expected %t", p.isCutOff, s.now.Sub(p.linkedAt), isCutOff)
 		}
 	}
 }

@@ -52,7 +52,26 @@ func (m *Machine) isStale(o *Origin, forwarded *forwardedRenewal) bool {
 	return latestAt < max(o.refusedAt, m.options.ServerStartedAt)
 }
 
-// refuseForwardedRenewal tells forwarder that this server shows no entry of o.
+// refuseStaleEntries is isStale for each unresumed entry, since a renewal that excepts it says nothing of its leave. The
+// start counts only after a known loss: otherwise any two restarts would hide the members that have yet to resume (P6).
+func (m *Machine) refuseStaleEntries(o *Origin, forwarded *forwardedRenewal) {
+	staleBefore := o.refusedAt
+	if m.options.HasKnownLoss() {
+		staleBefore = max(staleBefore, m.options.ServerStartedAt)
+	}
+	if staleBefore == 0 {
+		return
+	}
+	for entry := range o.Entries.ListEntries() {
+		renewedAt, isForwarded := forwarded.entryRenewedAt[entry.ID.GetPrefix()]
+		if isForwarded && !entry.IsShown() && o.Entries.IsUnresumed(entry) && max(renewedAt, o.Entries.GetEntryRenewedAt(entry)) < staleBefore {
+			delete(forwarded.entryRenewedAt, entry.ID.GetPrefix())
+			m.refuseForwardedRenewal(o, forwarded.forwarder)
+		}
+	}
+}
+
+// refuseForwardedRenewal tells forwarder that this server does not show the entries of o that have no recent renewal.
 func (m *Machine) refuseForwardedRenewal(o, forwarder *Origin) {
 	if m.now >= m.refusalTimer.dueAt && !slices.Contains(forwarder.refusedOrigins, o.Peer.Name) {
 		forwarder.refusedOrigins, forwarder.needsSummary = append(forwarder.refusedOrigins, o.Peer.Name), true
@@ -60,7 +79,7 @@ func (m *Machine) refuseForwardedRenewal(o, forwarder *Origin) {
 	}
 }
 
-// handleRefusedOrigins hides the entries of each named origin that this server does not hear either.
+// handleRefusedOrigins hides the entries of each named origin that this server does not hear either, and the unresumed entries of the others.
 func (m *Machine) handleRefusedOrigins(sender *Origin, names []string) {
 	r := sender.Room
 	if !sender.IsParticipant {
@@ -68,9 +87,14 @@ func (m *Machine) handleRefusedOrigins(sender *Origin, names []string) {
 	}
 	for _, name := range names[:min(len(names), limits.MaxServerCount)] {
 		o := r.FindOrigin(name)
-		if o != nil && o != r.Own && o.Entries.CountShown() > 0 && o.isSilent(o.Entries.GetLatestRenewalTime(), m.now) {
+		switch {
+		case o == nil || o == r.Own || o.Entries.CountShown() == 0:
+		case o.isSilent(o.Entries.GetLatestRenewalTime(), m.now):
 			o.refusedAt = m.now
 			m.expireEarly(o)
+		case o.Entries.ExpireUnresumed(m.now.Add(-limits.RosterFreshness)):
+			o.refusedAt = m.now
+			m.MarkDirty(r)
 		}
 	}
 }

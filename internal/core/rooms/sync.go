@@ -117,7 +117,7 @@ func (r roomFacts) GetProgress(reason roomsync.Reason) roomsync.Progress {
 	case roomsync.OutageControlEvents:
 		return r.GetControlProgress(nil)
 	case roomsync.OutageEntries:
-		return r.GetOutageProgress(r.table.Outages.GetEndTime())
+		return r.GetOutageProgress(r.table.Outages.GetEndTime(), r.table.Now)
 	case roomsync.UndecidedEntries:
 		// P8: resumes wait, so a late adoption adds only the shorter timeout.
 		progress := max(roomsync.Unanswered, selectProgress(r.sync.FollowsOutage(r.table.Now), roomsync.Fetching))

@@ -25,8 +25,10 @@ type Request struct {
 
 // Peer is another participant of a room.
 type Peer struct {
-	Name                      string
-	IsLinked, HasShownEntries bool
+	Name     string
+	IsLinked bool
+	// HasShownEntries is also set if only this server's own backlog may keep them hidden.
+	HasShownEntries bool
 	// NamedAt is a time up to which the peer has sent or named all its events of the room, or zero.
 	NamedAt clock.Time
 }

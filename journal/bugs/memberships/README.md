@@ -52,3 +52,4 @@
 - [A joiner that moved to another node lacked a cut-off server's members for over 10 s](moved-joiner-lacks-cut-off-members.md)
 - [A crash loop with a storm of resumes in each run kept silent devices](storms-keep-a-silent-device.md)
 - [Servers disagreed on the members of a peer that renewed only its other rooms](renewals-omit-a-loading-room.md)
+- [After a disk loss, a server listed a leaver whose home server had lost the leave too](wiped-peer-lists-a-lost-leaver.md)

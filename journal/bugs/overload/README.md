@@ -44,3 +44,5 @@
 - [A shortage of packets outlasted its cause](congestion-collapse.md)
 - [Random loss on the devices' paths stopped joins](lossy-devices-stop-joins.md)
 - [Resumes delayed the leaves behind an update](resumes-delay-a-leave.md)
+- [After a start, a slow server's first roster omitted the members of a connected peer](first-roster-omits-a-queued-peer.md)
+- [Joiners behind a thin link added leavers when that link was replaced](new-link-forgets-a-backlog.md)
