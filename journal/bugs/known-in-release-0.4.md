@@ -28,7 +28,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K20 | A paused write adds a leaver | [Open, with a test](../../test/known-issues/paused-write-adds-a-leaver) | SDKs of 0.2 are now refused |
 | K21 | A stale replica's answer releases a held addition | [Fixed](overload/outdated-additions.md) | |
 | K22 | A long grace period shows a member whose leave was lost | [Fixed](recovery/unproven-members.md) | |
-| K23 | A forwarded renewal returns a member whose leave was lost | [Open, with a test](../../test/known-issues/two-snapshots-return-a-leaver) | Ignoring forwarded entries from before the start omitted live members after two plain restarts |
+| K23 | A forwarded renewal returns a member whose leave was lost | [Open, with a test](../../test/known-issues/two-snapshots-return-a-leaver) | [Fixed](memberships/wiped-peer-lists-a-lost-leaver.md) for a server with evidence of its loss |
 | K24 | A lost kick returns before the next join | [Open, no test](../decisions/roster/lost-joins.md) | By reading, the reason is now `ENTRY_EXPIRED` |
 | K25 | Concurrent joins exceed `max_call_size` | [Open, with a test](../../test/known-issues/concurrent-joins-exceed-the-call-size) | |
 | K26 | A lost suspension undoes a reinstatement | [Open, with a test](../../test/known-issues/lost-suspension-undoes-a-reinstatement) | |
@@ -73,12 +73,12 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K65 | An invite needs no level in room version 3 | [Open, with a test](../../test/known-issues/member-invites-in-version-3) | [Fixed](upgrades/faults-beside-release-0.3.md) for honest servers |
 | K66 | A member forges frames, and a home server invents devices | [Open, with a test](../../test/known-issues/member-forges-a-frame) | [What was tried](federation/open-powers-of-one-server.md) |
 | K67 | A wipe before the first copy blocks the start | [Open, with a test](../../test/known-issues/wipe-before-the-first-copy) | |
-| K68 | A reboot waits for a dead mirror | [Open, no test](../decisions/failures/mirror-quorums.md) | The promises require that wait |
+| K68 | A reboot waits for a dead mirror | [Open, with a test](../../test/known-issues/reboots-wait-for-a-dead-mirror) | The promises require that wait |
 | K69 | Exports fail without a read limit | [Open, with a test](../../test/known-issues/exit-without-a-read-limit) | |
 | K70 | A former server blocks an empty room | [Open, with a test](../../test/known-issues/former-server-blocks-an-empty-room) | |
 | K71 | Three of four `national` runs failed | [Open, no test](../decisions/speed/runs-on-many-machines.md) | Not run again |
-| K72 | Repeated pauses keep a server unready for 35 s | [Open, no test](keys/paused-write-adds-a-leaver.md) | It is the cost of waiting for a distant peer's leaves (P3). A regular test bounds it |
-| K73 | A failed graph page ends the process at its first load | [Open, no test](../../internal/graph/README.md) | |
+| K72 | Repeated pauses keep a server unready for 35 s | [Open, with a test](../../test/known-issues/repeated-pauses-await-a-lost-peer) | It is the cost of waiting for a distant peer's leaves (P3). A regular test bounds it |
+| K73 | A failed graph page ends the process at its first load | [Fixed](recovery/failing-disk-ends-a-start.md) | |
 | K74 | A join took 44 s, and expired devices returned late | [Open, no test](nodes/nodes-leads.md) | Never reproduced |
 | K75 | A device that cannot receive loses its node | [Open, with a test](../../test/known-issues/blocked-device-loses-its-node) | Its absence from rosters is impossible to avoid |
 | K76 | A disk loss with a long outage ends memberships | [Open, with a test](../../test/known-issues/disk-loss-ends-memberships) | |
@@ -100,8 +100,8 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K92 | Joins are late in the failover of 100,000 devices | [Open, no test](../../docs/performance.md#a-large-servers-recovery) | [Shortened](../decisions/failures/prepared-rooms.md) |
 | K93 | A distant peer's events are late in a slow failover | [Open, with a test](../../test/known-issues/distant-peer-in-a-slow-failover) | |
 | K94 | Repeated pauses of leaders | [Open, with a test](../../test/known-issues/repeated-leader-pauses) | |
-| K95 | Rosters are late after a start from old disks | [Open, no test](../decisions/checking/independent-check.md) | |
-| K96 | Rosters and events are late when starts coincide | [Open, no test](../decisions/checking/seed-campaign.md) | The [link through a lost follower](nodes/link-through-a-lost-follower.md) is fixed. The third case has [a test](../../test/known-issues/distant-mirror-delays-a-start) |
+| K95 | Rosters are late after a start from old disks | [Open, with a test](../../test/known-issues/late-mirror-repeats-the-grace-period) | The case of nodes with old disks did not show again in 16 simulated variants |
+| K96 | Rosters and events are late when starts coincide | [Open, with a test](../../test/known-issues/coinciding-starts-delay-a-member) | The [link through a lost follower](nodes/link-through-a-lost-follower.md) is fixed. The third case has [a test](../../test/known-issues/distant-mirror-delays-a-start) |
 | K97 | A slow load delays a roster | [Open, with a test](../../test/known-issues/slow-load-delays-a-roster) | |
 | K98 | A restore on a thin link | [Open, with a test](../../test/known-issues/restore-on-a-thin-link) | [Fixed](recovery/dials-congest-a-thin-link.md) down to 32 kbit/s |
 | K99 | A browser's backoff after an overload | [Open, with a test](../../test/known-issues/joiner-backoff-after-an-overload) | |

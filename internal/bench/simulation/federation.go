@@ -59,8 +59,6 @@ type Options struct {
 	RoundTrip time.Duration
 	// HasLowThresholds makes the small rooms of a scenario take the paths of large ones; see newGraphTuning.
 	HasLowThresholds bool
-	// MaxLoadDelay, unless zero, bounds the sum of the delays that HasLowThresholds adds to a room's loads in one run of a core.
-	MaxLoadDelay time.Duration
 	// MinimumRoomVersion is that of the directory, and so the default version of its rooms. Zero means the latest.
 	MinimumRoomVersion uint32
 	// LoadDuration, unless it is zero, makes the load of every room a job that takes this long, as that of a large room does.
@@ -81,7 +79,6 @@ type Federation struct {
 	OnStart func(*check.Timeline)
 
 	hasLowThresholds  bool
-	maxLoadDelay      time.Duration
 	loadDuration      time.Duration
 	leaderDeviceCount int
 	adoptionDelay     time.Duration
@@ -101,7 +98,6 @@ func Start(options Options) (*Federation, error) {
 	f := &Federation{
 		Network:           memnet.New(memnet.Conditions{Latency: options.RoundTrip / 2}),
 		hasLowThresholds:  options.HasLowThresholds,
-		maxLoadDelay:      options.MaxLoadDelay,
 		loadDuration:      options.LoadDuration,
 		leaderDeviceCount: options.LeaderDeviceCount,
 		adoptionDelay:     options.AdoptionDelay,

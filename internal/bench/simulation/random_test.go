@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,15 +61,16 @@ func TestLowThresholdSchedules(t *testing.T) {
 	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
 }
 
-// knownFailure is the one rule that an open bug breaks in one seed, from firstSecond to lastSecond. The zero value explains nothing.
+// knownFailure is the rules that one open bug breaks in one seed, from firstSecond to lastSecond. The zero value explains nothing.
 type knownFailure struct {
-	rule                    check.Rule
+	rules                   []check.Rule
 	firstSecond, lastSecond int
 }
 
 // Each of these bugs has an expected-failure test in test/known-issues.
 var knownFailures = map[string]knownFailure{
-	"TestMultiDiskSchedules/seed=14": {check.RuleMemberReturned, 100, 109}, // two-snapshots-return-a-leaver
+	// slow-load-delays-a-roster: in about 1 run of 17, a room of server 2 has no roster when the allowance of its last start ends.
+	"TestLowThresholdSchedules/seed=8": {[]check.Rule{check.RuleMemberMissing, check.RuleRostersDisagree}, 38, 39},
 }
 
 func (k knownFailure) explainsReport(report *check.Report) bool {
@@ -77,7 +79,12 @@ func (k knownFailure) explainsReport(report *check.Report) bool {
 			return false
 		}
 	}
-	return len(report.ViolationsByRule) == 1 && report.ViolationsByRule[k.rule] > 0
+	for rule := range report.ViolationsByRule {
+		if !slices.Contains(k.rules, rule) {
+			return false
+		}
+	}
+	return true
 }
 
 func simulateSeeds(t *testing.T, profile Profile, options Options) {
@@ -91,10 +98,6 @@ func simulateSeeds(t *testing.T, profile Profile, options Options) {
 			s.Network.DeviceRoundTrip = max(s.Network.DeviceRoundTrip, scenario.Milliseconds(*deviceRoundTrip))
 			options := options
 			options.LeaderDeviceCount = int(seed % 3) // Zero is the default, which no scenario reaches.
-			if options.HasLowThresholds && seed == 8 {
-				// Its loads otherwise take over 7 s in one run of ten, which is test/known-issues/slow-load-delays-a-roster.
-				options.MaxLoadDelay = 6 * time.Second
-			}
 			simulateScenarioWith(t, s, options)
 		})
 	}

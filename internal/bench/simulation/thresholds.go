@@ -41,18 +41,8 @@ func (f *Federation) newGraphTuning(processClock clock.Clock) *graph.Tuning {
 		graph.JobResolution: f.drawDuration(0, 40*time.Millisecond),
 		graph.JobReview:     f.drawDuration(0, 10*time.Millisecond),
 	}
-	var mutex sync.Mutex // guards loadDelays
-	loadDelays := map[[2]any]time.Duration{}
-	tuning.Throttle = func(ctx context.Context, roomID string, kind graph.JobKind) {
-		delay := f.drawDuration(0, maxStepDurations[kind])
-		if kind == graph.JobLoad && f.maxLoadDelay > 0 {
-			mutex.Lock()
-			key := [2]any{ctx, roomID}
-			delay = min(delay, f.maxLoadDelay-loadDelays[key])
-			loadDelays[key] += delay
-			mutex.Unlock()
-		}
-		_ = processClock.Sleep(ctx, delay) // The job notices the end of ctx.
+	tuning.Throttle = func(ctx context.Context, _ string, kind graph.JobKind) {
+		_ = processClock.Sleep(ctx, f.drawDuration(0, maxStepDurations[kind])) // The job notices the end of ctx.
 	}
 	return tuning
 }

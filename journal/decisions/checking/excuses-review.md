@@ -33,8 +33,8 @@ Three of these rest on an estimate, since a client cannot see the fact:
 - A wiped node has 10 s to vote again. If another node is lost within them, the server counts as down until that one returns.
 - The roster of a server whose stream is broken is unknown for up to 10 s. Its devices are still judged.
 
-`knownFailures` is no excuse of the checker, which reports the violation. It let two seeds break three rules at any time. Now seed 14 may break one rule for 10 s.
-Seed 8 has the bound on its injected loads that it had before, and no waiver.
+`knownFailures` is no excuse of the checker, which reports the violation. It let two seeds break three rules at any time. Seed 14 is [since fixed](../../bugs/memberships/wiped-peer-lists-a-lost-leaver.md), and
+seed 8 [may break two rules in 2 s](seed-campaign.md#seed-8-without-its-bound).
 
 ## The floor of the town hall
 

@@ -164,3 +164,13 @@ A run is one seed of one test. The busy hour was not run.
 | --- | --- | --- | --- |
 | Moderation 702, from another campaign | A kick lost to a concurrent invite | Passes | **Fixed.** [It was taken for a repetition](../../bugs/moderation/repetition-misses-an-unseen-change.md). |
 | Town hall outages 900019 | `speaker_refused`, in every repetition | Fails too | **Open.** The receivers' server was cut off, and they [kept an expired guest with its former role](../../../test/known-issues/expired-sender-keeps-its-role). Only the error is wrong, since they had no key. |
+
+## Seed 8 without its bound
+
+The bound of 6 s on the injected delays lightened that seed's workload, so it is removed. Of 660 runs, 38 then had `member_missing` at 38.1 s, when the allowance of a start ends, and 21 of those also `rosters_disagree` by 39.4 s. None had another violation.
+`knownFailures` allows exactly those, as [the open bug](../../../test/known-issues/slow-load-delays-a-roster).
+
+| Fix, not built | Why not |
+| --- | --- |
+| One pass over the events instead of two | The second reads a cache, so it would halve only the injected delay |
+| Serve the stored entries during the load | Without the graph no ban of the outage can be authorised, so the roster could list a banned member (P3) |

@@ -20,3 +20,15 @@ A trace of each task in seed 6051 showed otherwise. In 30 s the slow server ran 
 **Cost.** While a peer is late, a commit can wait for a task of 250 ms. Otherwise a peer's batch has one task fewer.
 
 **Tests.** `TestSlowEventLoopKeepsEveryPromiseBesideFivePeers`, which had over 3,000 violations, and `TestOnlyLateAndSupersededInputsAreDropped`.
+
+## A second attempt
+
+In seed 7769 the loop has 20 iterations a second. In 30 s it ran 173 finalisations, 55 ticks or other control tasks, 37 reads, 30 tasks of edges and 97 of peers. In seed 3111 the random choice of a lane once gave three late peers no turn for 2.5 s.
+
+I built two rules for the time in which a peer is late: a finalisation follows only after a task's duration of other work, and a peer is next once the other lanes have had that duration.
+The finalisations fell to 121, but ticks took their place. Seed 7769 kept its 13 or 14 late events in 3 of 3 runs, and six other seeds still failed in most runs. **The rules were not kept,** since they would also delay the commits of a large server after a heal.
+
+| Not built | Why not |
+| --- | --- |
+| Count a task in inputs instead of time, since a pause ends it after two | A real input takes microseconds, so it would help only this simulation |
+| Run a task's first input in the task's own iteration, which saves a quarter of them | It would mainly weaken the fault |

@@ -1,0 +1,99 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// verifyListing fails the test unless the server of reader lists member within limits.ConvergenceTimeout from now (P3).
+func (f *fixture) verifyListing(reader, member *device) {
+	startedAt := time.Now()
+	f.waitUntil(time.Minute, func() error {
+		if roster, err := f.readRoster(reader); !slices.Contains(roster, member.id) {
+			return errors.Join(err, errors.New("the roster lacks the member"))
+		}
+		return nil
+	})
+	if delay := time.Since(startedAt); delay > limits.ConvergenceTimeout {
+		f.Errorf("the member was listed %v after the start", delay)
+	}
+}
+
+func TestServersThatRebootBesideADeadMirrorServe(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		f.waitUntil(5*time.Second, f.verifyCall(f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverC, "c")))
+		time.Sleep(limits.GracePeriod)
+		f.stopServers(serverA, serverC)
+		if !*omitsTrigger {
+			f.restartServer(serverB, nil)
+		}
+		f.bootServers(serverA)
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(time.Minute))
+	})
+}
+
+// P5, P6.
+func TestRepeatedlyPausedServerServesBetweenItsPauses(t *testing.T) {
+	simulate(t, Options{ServerCount: 3, RoundTrip: 950 * time.Millisecond}, func(f *fixture) {
+		f.createRoom()
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverC, "c")))
+		if *omitsTrigger {
+			f.Servers[serverB].CutPower()
+			time.Sleep(limits.ConvergenceTimeout)
+		}
+		for range 3 {
+			f.requireNoError(f.Servers[serverA].Pause())
+			f.Servers[serverB].CutPower()
+			time.Sleep(4 * time.Second)
+			f.requireNoError(f.Servers[serverA].Resume())
+			time.Sleep(time.Second)
+			if f.Servers[serverA].WaitUntilReady(4*time.Second) == nil {
+				return
+			}
+		}
+		f.Error("the server was not ready in three runs of 5 s")
+	})
+}
+
+// Only mirror C has the last join of server A, which therefore starts a second run when that mirror returns.
+func TestServerThatReplaysALateMirrorServesRostersInTime(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, absent := f.join(serverA, "a"), f.join(serverA, "absent")
+		time.Sleep(limits.GracePeriod)
+		f.requireNoError(f.Servers[serverA].CopyData(0))
+		f.cutServer(serverB)
+		f.join(serverA, "lost")
+		f.Servers[serverC].Crash()
+		f.Network.HealAll()
+		absent.disconnect()
+		f.restartServer(serverA, restoreFirstCopy)
+		if !*omitsTrigger {
+			defer time.AfterFunc(5*time.Second, func() { f.bootServers(serverC) }).Stop()
+		}
+		f.verifyListing(a, a)
+	})
+}
+
+func TestServersThatStartTogetherListEachOthersMembersInTime(t *testing.T) {
+	simulateRoom(t, 4, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.waitUntil(5*time.Second, f.verifyCall(a, b))
+		f.degradeLinks(serverD, memnet.Conditions{Latency: 2 * time.Second})
+		f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[serverB].Name, memnet.Conditions{Latency: 450 * time.Millisecond})
+		time.Sleep(limits.ConvergenceTimeout)
+		f.Servers[serverA].CutPower()
+		if !*omitsTrigger {
+			f.Servers[serverB].Crash()
+			f.bootServers(serverB)
+		}
+		f.bootServers(serverA)
+		f.verifyListing(a, b)
+	})
+}
