@@ -206,7 +206,7 @@ func (m *Machine) applyForwardedRenewal(o *Origin) {
 		m.detachOrigin(o)
 		m.awaitRenewal(o)
 		o.omitExcludedEntries(forwarded)
-		m.refuseStaleEntries(o, forwarded)
+		o.refuseStaleEntries(m, forwarded)
 		o.Entries.ApplyForwarded(forwarded.renewedAt, forwarded.entryRenewedAt, m.now)
 		m.MarkDirty(o.Room)
 	}

@@ -54,7 +54,7 @@ func (m *Machine) isStale(o *Origin, forwarded *forwardedRenewal) bool {
 
 // refuseStaleEntries is isStale for each unresumed entry, since a renewal that excepts it says nothing of its leave. The
 // start counts only after a known loss: otherwise any two restarts would hide the members that have yet to resume (P6).
-func (m *Machine) refuseStaleEntries(o *Origin, forwarded *forwardedRenewal) {
+func (o *Origin) refuseStaleEntries(m *Machine, forwarded *forwardedRenewal) {
 	staleBefore := o.refusedAt
 	if m.options.HasKnownLoss() {
 		staleBefore = max(staleBefore, m.options.ServerStartedAt)
