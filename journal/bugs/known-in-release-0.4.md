@@ -29,7 +29,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K21 | A stale replica's answer releases a held addition | [Fixed](overload/outdated-additions.md) | |
 | K22 | A long grace period shows a member whose leave was lost | [Fixed](recovery/unproven-members.md) | |
 | K23 | A forwarded renewal returns a member whose leave was lost | [Open, with a test](../../test/known-issues/two-snapshots-return-a-leaver) | [Fixed](memberships/wiped-peer-lists-a-lost-leaver.md) for a server with evidence of its loss |
-| K24 | A lost kick returns before the next join | [Open, no test](../decisions/roster/lost-joins.md) | By reading, the reason is now `ENTRY_EXPIRED` |
+| K24 | A lost kick returns before the next join | [Open, with a test](../../test/known-issues/late-join-after-a-returned-kick) | The reason is now `ENTRY_EXPIRED` |
 | K25 | Concurrent joins exceed `max_call_size` | [Open, with a test](../../test/known-issues/concurrent-joins-exceed-the-call-size) | |
 | K26 | A lost suspension undoes a reinstatement | [Open, with a test](../../test/known-issues/lost-suspension-undoes-a-reinstatement) | |
 | K27 | Release 0.3 repeats a lifted ban | [Fixed](upgrades/faults-beside-release-0.3.md) | |

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/server"
 )
 
 // verifyListing fails the test unless the server of reader lists member within limits.ConvergenceTimeout from now (P3).
@@ -95,5 +97,23 @@ func TestServersThatStartTogetherListEachOthersMembersInTime(t *testing.T) {
 		}
 		f.bootServers(serverA)
 		f.verifyListing(a, b)
+	})
+}
+
+// P6: server B returns with its kick, and with the only copy of the join that followed it. The others fetch that join slowly.
+func TestJoinThatReturnsLongAfterItsKickHidesNoMember(t *testing.T) {
+	simulateMemberRoom(t, 3, func(f *fixture) {
+		setHistoryRate := func(bytesPerSecond int) {
+			for _, index := range []int{serverA, serverC} {
+				f.Servers[index].SetReplicationRate(bytesPerSecond, federation.LaneHistory)
+			}
+		}
+		if !*omitsTrigger {
+			f.Servers[serverB].editOptions = func(*server.Options) {
+				setHistoryRate(1)
+				time.AfterFunc(limits.ConvergenceTimeout, func() { setHistoryRate(0) })
+			}
+		}
+		verifyLateExclusion(f, serverB, "kick")
 	})
 }
