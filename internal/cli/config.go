@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/server"
 )
 
 type configCommand struct {
@@ -23,7 +24,8 @@ type configCheckCommand struct {
 }
 
 func (c *configCheckCommand) Run(console *Console, loaded config.Config, secrets *config.Secrets) error {
-	if err := errors.Join(checkDirectoryEntry(loaded, secrets), checkCertificate(console, loaded.Devices), auth.CheckSavedOwners(loaded.DataDirectory, loaded.ListProviders())); err != nil {
+	if err := errors.Join(checkDirectoryEntry(loaded, secrets), checkCertificate(console, loaded.Devices), auth.CheckSavedOwners(loaded.DataDirectory, loaded.ListProviders()),
+		server.CheckUnusedDatabase(loaded)); err != nil {
 		return err
 	}
 	if entries, err := os.ReadDir(loaded.DataDirectory); errors.Is(err, os.ErrPermission) {

@@ -1,14 +1,18 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"os"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/devicenode"
 	"github.com/rollcall/rollcall/internal/node/link"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -53,7 +57,16 @@ func (o Options) createDataDirectory() error {
 	if !o.Config.Nodes.ServesOnlyDevices || o.FS != nil {
 		return nil
 	}
-	return os.MkdirAll(o.Config.DataDirectory, 0o700)
+	return cmp.Or(CheckUnusedDatabase(o.Config), os.MkdirAll(o.Config.DataDirectory, 0o700))
+}
+
+// CheckUnusedDatabase refuses a database on a node that only serves devices, from which no erasure or retention would delete anything.
+func CheckUnusedDatabase(settings config.Config) error {
+	if settings.Nodes.ServesOnlyDevices && store.HasDatabase(settings.DataDirectory) {
+		return fmt.Errorf("nodes.serves_only_devices is true, but %s has a database, which would keep erased stays; "+
+			"if this node was a voter, run `rollcall node remove` for it, and then empty that directory", settings.DataDirectory)
+	}
+	return nil
 }
 
 // deviceNode is a server that only serves devices.

@@ -25,8 +25,12 @@ func (s adminService) PublishDirectory(ctx context.Context, request *pb.PublishD
 		_, err := s.getRun()
 		return nil, err
 	}
-	if err := s.confirmLeadership(); err != nil {
-		return nil, err
+	// Without the current key there is no run and no link, so only this request can bring a directory that names another key.
+	lacksKey := keyGuard(s).checkCurrentKey() != nil
+	if !lacksKey {
+		if err := s.confirmLeadership(); err != nil {
+			return nil, err
+		}
 	}
 	err := s.Directory.Publish(request.Directory)
 	if errors.Is(err, directory.ErrMalformed) || errors.Is(err, directory.ErrBadSignature) || errors.Is(err, directory.ErrOutdated) {
@@ -37,6 +41,11 @@ func (s adminService) PublishDirectory(ctx context.Context, request *pb.PublishD
 	}
 	if err != nil {
 		return nil, err
+	}
+	if lacksKey && s.nodes != nil {
+		return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, reopenInterval,
+			"node %s, which lacked the current signing key, has installed directory version %d; repeat the request to confirm that the server runs it",
+			s.Config.Nodes.Address, s.Directory.Get().GetVersion())
 	}
 	current, err := s.confirmDirectory(ctx)
 	if err != nil {

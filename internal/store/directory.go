@@ -26,6 +26,12 @@ func makeDirectory(fileSystem vfs.FS, path string) error {
 	return nil
 }
 
+// HasDatabase reports whether the directory at path has the files of a store. It opens none of them.
+func HasDatabase(path string) bool {
+	names, _ := fs.Glob(os.DirFS(path), "MANIFEST-*") // The pattern is valid.
+	return len(names) > 0
+}
+
 func isSyncedOrReadOnly(err error) bool {
 	return err == nil || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
 }

@@ -1,5 +1,6 @@
 # Bugs: servers of several nodes
 
+- [After a mistaken rotation, nodes refused the corrected directory](corrected-directory-is-refused.md)
 - [After the return of a bare majority, one silent device muted its call for too long](bare-majority-holds-its-calls.md)
 - [After the return of a bare majority, devices listed a silent member for too long](bare-majority-keeps-a-silent-device.md)
 - [Copies of all nodes served without their mirrors](copied-nodes-serve-without-mirrors.md)

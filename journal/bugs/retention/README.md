@@ -1,5 +1,6 @@
 # Bugs: attendance, expiry and erasure
 
+- [A voter that became a device node kept erased stays](device-node-keeps-erased-stays.md)
 - [An erasure missed an undelivered invitation, and was confirmed before another was deleted](erasure-misses-an-invitation.md)
 - [After a restore, `WatchEvents` skipped erased events silently](restore-hides-a-gap-in-the-event-stream.md)
 - [An export answered with a part of a user's stays](export-answers-with-a-part.md)
