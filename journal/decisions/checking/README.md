@@ -41,3 +41,4 @@
 | [browser-mute-review](browser-mute-review.md) | Review of mutes, provided tracks and clock steps in the TypeScript SDK |
 | [old-copies-review](old-copies-review.md) | Review of tombstones, standbys, exports and erased invitations, with the rollback to 0.4 |
 | [dial-review](dial-review.md) | Review of the congestion backoff, slow paths, dials through voters, the resume reserve and shared OIDC keys |
+| [operator-tools-test](operator-tools-test.md) | Backups, upgrades from every release, changes of nodes and interrupted commands on real processes |
