@@ -46,6 +46,7 @@ type Call struct {
 	messenger
 	roomStateHolder
 	stageHolder
+	updateQueue
 	diagnostician
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
@@ -88,8 +89,8 @@ type Call struct {
 	keyCount uint64
 	// request is the one Join, Update or Leave in flight.
 	request request
-	// update and leave are the application's unfinished operations, or nil.
-	update, leave *operation
+	// leave is nil until the hang-up begins.
+	leave *operation
 	// leaveWaiterCount counts the calls of Leave that still wait.
 	leaveWaiterCount int
 	// failure is set if the SDK hangs up by itself. It becomes endErr.
@@ -116,12 +117,14 @@ type Call struct {
 
 // operation is an Update or a Leave.
 type operation struct {
-	entry   *pb.Update
-	hand    pb.HandChange
-	isSent  bool
-	isDone  bool
-	receipt Receipt
-	err     error
+	// entry is nil if the Update repeats the last acknowledged entry. With keepsData, it repeats only its application data.
+	entry     *pb.Update
+	keepsData bool
+	hand      pb.HandChange
+	isSent    bool
+	isDone    bool
+	receipt   Receipt
+	err       error
 }
 
 // Join joins the call of a room, and the room itself if the user may. It returns once the join is
@@ -217,8 +220,8 @@ func (c *Call) WaitJoined(ctx context.Context) (Receipt, error) {
 	return c.membership.receipt.clone(), nil
 }
 
-// Update makes the device a sender or a listener and replaces its application data. If ctx ends
-// first, the update may still take effect. A listener becomes a sender once the members have its key,
+// Update makes the device a sender or a listener and replaces its application data. Overlapping calls take effect in their order, also
+// if ctx ends first. A listener becomes a sender once the members have its key,
 // or after 5 s. StartSpeaking does not wait for that. A sender stops encrypting at once, even if the update fails.
 func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte) (Receipt, error) {
 	entry, err := newEntry(isSender, applicationData)
@@ -227,21 +230,18 @@ func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	update := &operation{entry: entry}
+	if err := c.queueUpdate(update); err != nil {
+		return Receipt{}, fmt.Errorf("update: %w", err)
+	}
 	if c.isListening = !isSender; c.isListening {
 		c.cancelStarts()
 	}
 	c.advance(c.clock.Now())
-	if err := c.waitUntil(ctx, func() bool { return c.update == nil }); err != nil {
-		return Receipt{}, fmt.Errorf("update: %w", err)
-	}
-	entry.IsSender = !c.isListening // Waiting calls proceed in any order, and the latest one decides.
-	update := &operation{entry: entry}
-	c.update = update
-	c.advance(c.clock.Now())
 	// Encrypt checks the own roster entry, and the Reply can arrive before the delta that updates it. Wait for
 	// both.
 	if err := c.waitUntil(ctx, func() bool {
-		return update.isDone && (update.err != nil || c.entry != entry || c.membership.canSend() == c.membership.isShownAsSender(entry))
+		return update.isDone && (update.err != nil || c.membership.canSend() == c.membership.isShownAsSender(c.entry))
 	}); err != nil {
 		return Receipt{}, fmt.Errorf("update: %w", err)
 	}
@@ -283,6 +283,7 @@ func (c *Call) startLeave() {
 	}
 	c.leave, c.request = &operation{}, request{id: c.request.id}
 	c.revokeExportedKey()
+	c.notifyWaiters()
 	if c.endErr == nil && (c.membership == nil || !c.membership.isRequested) {
 		c.leave.isDone = true
 		c.endCall(ErrLeft)

@@ -91,7 +91,7 @@ func (move *nodeMove) sendResume() (isSent bool) {
 	if c.endErr != nil || c.move != move || c.connection != move.source || !c.isSynchronized {
 		return false
 	}
-	if !c.request.isJoined || c.update != nil || c.leave != nil || c.membership.firstKeyDeadline != 0 || len(c.outgoing) > 0 {
+	if !c.request.isJoined || len(c.updates) > 0 || c.leave != nil || c.membership.firstKeyDeadline != 0 || len(c.outgoing) > 0 {
 		return false
 	}
 	// The source's node delays its delivery reports for each key that stays unacknowledged there.

@@ -22,8 +22,8 @@ func TestRevertedEntryIsUpdatedAgain(t *testing.T) {
 		}
 		acknowledgeRequest()
 		deliverEntry(reverted)
-		if call.request.kind != requestUpdate || !call.update.entry.IsSender || len(call.update.entry.ApplicationData) > 0 {
-			t.Fatalf("%s: the request is of kind %d with %v, expected an Update to a sender without data", name, call.request.kind, call.update)
+		if call.request.kind != requestUpdate || !call.resolveEntry().IsSender || len(call.resolveEntry().ApplicationData) > 0 {
+			t.Fatalf("%s: the request is of kind %d with %v, expected an Update to a sender without data", name, call.request.kind, call.updates)
 		}
 		acknowledgeRequest()
 		deliverEntry(call.entry)

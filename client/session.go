@@ -372,11 +372,7 @@ func (c *Call) applyReply(reply *pb.Reply, now clock.Time) {
 	case requestJoin:
 		c.finishJoin(receipt, err)
 	case requestUpdate:
-		c.update.isDone, c.update.receipt, c.update.err = true, receipt, err
-		if err == nil {
-			c.entry, c.updateEventID = c.update.entry, bytes.Clone(receipt.EventID)
-		}
-		c.update = nil
+		c.finishUpdate(receipt, err)
 	case requestLeave:
 		c.leave.isDone, c.leave.receipt, c.leave.err = true, receipt, err
 		if err == nil && c.observer.LeaveAcknowledged != nil {
@@ -433,6 +429,7 @@ func (c *Call) advance(now clock.Time) {
 	wakeAt := c.lobby.sendRequest(now)
 	if c.membership != nil {
 		if c.leave == nil {
+			c.awaitsListenerEntry = c.awaitsListenerEntry && c.membership.ring.IsSender()
 			c.restoreEntry()
 			c.sendPinReport()
 			wakeAt = min(c.expireSender(now), c.requestIdentities(now), c.pollKeys(now), c.queries.advanceQueries(c, now), c.advanceMessages(now))
@@ -453,13 +450,13 @@ func (c *Call) advance(now clock.Time) {
 // loses its disk can lose an Update, or get an earlier one back from a peer.
 func (c *Call) restoreEntry() {
 	own := c.membership
-	if !own.isEntryChanged || c.update != nil {
+	if !own.isEntryChanged || len(c.updates) > 0 {
 		return
 	}
 	own.isEntryChanged = false
 	listed, isPresent := own.ring.GetMemberByID(own.id)
 	if isPresent && (listed.IsSender != own.isShownAsSender(c.entry) || !bytes.Equal(own.profiles.getApplicationData(listed.Handle), c.entry.ApplicationData)) {
-		c.update = &operation{entry: c.entry}
+		c.updates = append(c.updates, &operation{})
 	}
 }
 
@@ -484,13 +481,8 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		}
 		own.isRequested, c.isSynchronized = true, false
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: c.buildJoin(now)}
-	case c.update != nil:
-		update := &pb.Update{IsSender: c.update.entry.IsSender, ApplicationData: c.update.entry.ApplicationData, Hand: c.update.hand}
-		if c.update.isSent && c.update.hand == pb.HandChange_HAND_CHANGE_RAISE {
-			update.IsRepetition, update.PreviousEventId = true, c.updateEventID
-		}
-		c.update.isSent = true
-		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: update}
+	case len(c.updates) > 0 && c.connection.ctx.Err() == nil: // A raise that was never written is no repetition.
+		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: c.buildUpdate()}
 	default:
 		return never
 	}

@@ -42,11 +42,7 @@ func (s *speaker) cancelStarts() {
 
 // requestSenderEntry precedes becomeSender. A device that would not send without it is paused.
 func (s *speaker) requestSenderEntry() {
-	entry := s.call.entry
-	if s.call.update != nil {
-		entry = s.call.update.entry
-	}
-	s.isPaused, s.isListening, s.listenAt = s.isPaused || s.isListening || !entry.IsSender, false, 0
+	s.isPaused, s.isListening, s.listenAt = s.isPaused || s.isListening || !s.call.willBeSender(), false, 0
 }
 
 // PrepareToSpeak makes a listener a sender that does not encrypt yet, so that StartSpeaking then needs no wait. It returns
@@ -110,37 +106,25 @@ func (s *speaker) pauseSending() {
 // becomeSender sends an Update unless the device is a sender or is becoming one, and waits for membership.canSend.
 func (s *speaker) becomeSender(ctx context.Context, isPermitted func(pb.StageRole) bool) error {
 	c := s.call
-	// A change to a listener must first reach the own entry, or that entry would pass for the answer.
-	err := c.waitUntil(ctx, func() bool {
-		if c.update != nil {
-			return c.update.entry.IsSender
-		}
-		return c.entry.IsSender || c.membership == nil || !c.membership.ring.IsSender()
-	})
-	if err = cmp.Or(err, c.endErr); err != nil {
-		return err
-	}
-	if s.isListening {
-		return ErrNotSender // A later Update has asked for a listener.
-	}
-	if c.update == nil && !c.entry.IsSender {
-		c.update = &operation{entry: &pb.Update{IsSender: true, ApplicationData: c.entry.ApplicationData}}
+	if !c.willBeSender() && c.queueUpdate(&operation{entry: &pb.Update{IsSender: true}, keepsData: true}) == nil {
 		c.advance(c.clock.Now())
 		if c.membership != nil {
 			c.membership.ring.AgreeWithMembers() // This overlaps the Update's round trip.
 		}
 	}
-	update := cmp.Or(c.update, &operation{isDone: true})
-	err = c.waitUntil(ctx, func() bool {
-		return c.membership.canSend() || !isPermitted(c.membership.getStageRole()) || update.isDone && (update.err != nil || !c.entry.IsSender)
+	var failure error
+	err := c.waitUntil(ctx, func() bool {
+		switch {
+		case c.endErr != nil || c.leave != nil:
+			failure = cmp.Or(c.endErr, ErrLeft)
+		case !isPermitted(c.membership.getStageRole()):
+			failure = ErrNoRightToSend
+		case !c.willBeSender():
+			failure = cmp.Or(c.updateRefusal, ErrNotSender)
+		}
+		return failure != nil || c.membership.canSend() && !c.hasPendingListenerUpdate()
 	})
-	if err == nil && !isPermitted(c.membership.getStageRole()) {
-		return ErrNoRightToSend
-	}
-	if err == nil && !c.membership.canSend() {
-		return cmp.Or(update.err, ErrNotSender)
-	}
-	return err
+	return cmp.Or(err, failure)
 }
 
 // awaitFirstKey keeps a listener that has become a sender from encrypting until the members have its key (P5), unless
@@ -164,11 +148,9 @@ func (s *speaker) expireSender(now clock.Time) clock.Time {
 	if s.listenAt > now {
 		return s.listenAt
 	}
-	if s.listenAt != 0 && c.update == nil {
-		s.listenAt = 0
-		if c.entry.IsSender {
-			c.update = &operation{entry: &pb.Update{ApplicationData: c.entry.ApplicationData}}
-		}
+	if s.listenAt != 0 && c.willBeSender() {
+		_ = c.queueUpdate(&operation{entry: &pb.Update{}, keepsData: true}) // It fails only after a hang-up.
 	}
+	s.listenAt = 0
 	return never
 }

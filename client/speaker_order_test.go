@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // sendIntent is what the application's calls so far permit. An unmute counts from its call, unless it fails or a mute follows.
@@ -27,17 +29,59 @@ func (i *sendIntent) update(change func()) {
 	change()
 }
 
+// The seeds from 30 on add a stage, reconnections and rejoins.
 func TestOnlyTheLatestCallTurnsSendingOn(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(45) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runWithFederation(t, func(t *testing.T, f *testFederation) { playOverlappingCalls(t, f, rand.New(rand.NewPCG(seed, 0))) })
+			runWithFederation(t, func(t *testing.T, f *testFederation) {
+				playOverlappingCalls(t, f, rand.New(rand.NewPCG(seed, 0)), seed >= 30)
+			})
 		})
 	}
 }
 
-func playOverlappingCalls(t *testing.T, f *testFederation, random *rand.Rand) {
-	alice := f.joinSender(0, "alice")
+// forgeryCheck is an SFU that changes and repeats the frames of one sender. It remembers those that have played.
+type forgeryCheck struct{ played []client.Frame }
+
+func (c *forgeryCheck) attackFrames(t *testing.T, sender, receiver, bystander testDevice) {
+	if frame, err := sender.Encrypt([]byte("frame")); err == nil {
+		changed := slices.Clone(frame.Data)
+		changed[len(c.played)%len(changed)] ^= 1
+		for name, forged := range map[string]client.Frame{
+			"another member's name": {Sender: bystander.GetMembershipID(), Data: frame.Data},
+			"a changed bit":         {Sender: frame.Sender, Data: changed},
+			"no encryption":         {Sender: frame.Sender, Data: []byte("a frame in the clear, longer than a tag")},
+		} {
+			if _, err := receiver.Decrypt(forged); err == nil {
+				t.Errorf("a frame with %s plays", name)
+			}
+		}
+		if _, err := receiver.Decrypt(frame); err == nil {
+			c.played = append(c.played, frame)
+		}
+	}
+	for _, frame := range c.played[max(len(c.played)-8, 0):] {
+		if _, err := receiver.Decrypt(frame); err == nil {
+			t.Error("a frame plays twice")
+		}
+	}
+}
+
+func playOverlappingCalls(t *testing.T, f *testFederation, random *rand.Rand, hasStage bool) {
+	alice, carol := f.joinSender(0, "alice"), f.joinSender(0, "carol")
+	giveFloor := func(device testDevice) {
+		requireValue(f.moderator.Stage.GiveFloor(t.Context(), &pb.GiveFloorRequest{RoomId: f.roomID, UserId: device.client.GetUserID(), KeepsOthers: true}))
+	}
+	var toAlice, toBob forgeryCheck
 	bob, dialer := f.joinListener(1, "bob", client.JoinOptions{})
+	actions := []string{"start", "stop", "prepare", "send", "listen", "hand", "stall", "resume", "resume"}
+	if hasStage {
+		actions = append(actions, "start", "giveFloor", "giveFloor", "takeFloor", "reset", "outage")
+		requireValue(f.moderator.Rooms.SetRoomSetting(t.Context(), &pb.SetRoomSettingRequest{RoomId: f.roomID, Name: "send_level", Value: "50"}))
+		for _, device := range []testDevice{alice, carol, bob} {
+			giveFloor(device)
+		}
+	}
 	intent := sendIntent{unmutes: map[int]bool{}}
 	engine := f.runLiveKitKeys(bob)
 	engine.isSlow.Store(true)
@@ -47,7 +91,7 @@ func playOverlappingCalls(t *testing.T, f *testFederation, random *rand.Rand) {
 	for step := range 60 {
 		ctx, cancel := context.WithTimeout(t.Context(), []time.Duration{0, 5 * time.Millisecond, 20 * time.Second}[random.IntN(3)])
 		defer cancel()
-		action := []string{"start", "stop", "prepare", "send", "listen", "hand", "stall", "resume", "resume"}[random.IntN(9)]
+		action := actions[random.IntN(len(actions))]
 		switch history = append(history, action); action {
 		case "start":
 			intent.update(func() { intent.unmutes[step], intent.isStopped = true, false })
@@ -73,6 +117,16 @@ func playOverlappingCalls(t *testing.T, f *testFederation, random *rand.Rand) {
 			calls.Go(func() { _, _ = bob.Update(ctx, false, nil) })
 		case "hand":
 			calls.Go(func() { _ = bob.RaiseHand(ctx) })
+		case "giveFloor":
+			giveFloor(bob)
+		case "takeFloor":
+			requireValue(f.moderator.Stage.TakeFloor(t.Context(), &pb.TakeFloorRequest{RoomId: f.roomID, UserId: bob.client.GetUserID()}))
+		case "reset":
+			dialer.host.Crash()
+		case "outage":
+			f.network.Cut("bob", f.Servers[1].Name)
+			time.Sleep(25 * time.Second)
+			f.network.HealAll()
 		default:
 			dialer.isStalled.Store(action == "stall")
 		}
@@ -87,6 +141,8 @@ func playOverlappingCalls(t *testing.T, f *testFederation, random *rand.Rand) {
 					t.Errorf("a muted device encrypts (%v), exports (%v) or lets LiveKit send (%v) after %v", encryptErr, exportErr, canSend, history)
 				}
 			})
+			toAlice.attackFrames(t, bob, alice, carol)
+			toBob.attackFrames(t, alice, bob, carol)
 			time.Sleep(delay / 4)
 		}
 		if t.Failed() {
@@ -96,6 +152,13 @@ func playOverlappingCalls(t *testing.T, f *testFederation, random *rand.Rand) {
 	dialer.isStalled.Store(false)
 	calls.Wait()
 	time.Sleep(10 * time.Second)
+	if hasStage {
+		giveFloor(bob)
+		time.Sleep(time.Second)
+	}
+	if len(toBob.played) == 0 {
+		t.Error("no frame has played, so none was repeated")
+	}
 	requireSuccess(bob.StartSpeaking(t.Context()))
 	time.Sleep(time.Second)
 	requireError(t, passFrame(bob, alice), nil)

@@ -71,7 +71,7 @@ func (h *stageHolder) applyStageState(state *pb.StageState) {
 }
 
 func (h *stageHolder) readStage() Stage {
-	if c := h.stageOwner; c.membership != nil && c.membership.hasSnapshot && c.endErr == nil {
+	if c := h.stageOwner; c.membership != nil && c.membership.hasSnapshot && c.endErr == nil && c.leave == nil {
 		return c.membership.stage
 	}
 	return Stage{Role: h.lastRole}
@@ -100,7 +100,8 @@ func (h *stageHolder) WatchStage(ctx context.Context) iter.Seq[Stage] {
 }
 
 // RaiseHand puts the membership at the end of the queue, unless its hand is raised. It needs room version 4. The hand is lowered
-// by LowerHand, by a moderator, by getting the floor, and by the end of the membership.
+// by LowerHand, by a moderator, by getting the floor, and by the end of the membership. Overlapping calls take effect in their
+// order, also if ctx ends first.
 func (h *stageHolder) RaiseHand(ctx context.Context) error {
 	return h.changeHand(ctx, pb.HandChange_HAND_CHANGE_RAISE)
 }
@@ -114,10 +115,9 @@ func (h *stageHolder) changeHand(ctx context.Context, change pb.HandChange) erro
 	c := h.stageOwner
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	err := c.waitUntil(ctx, func() bool { return c.update == nil && c.wasWelcomed })
+	update := &operation{hand: change}
+	err := c.queueUpdate(update)
 	if err == nil {
-		update := &operation{entry: c.entry, hand: change}
-		c.update = update
 		c.advance(c.clock.Now())
 		if err = c.waitUntil(ctx, func() bool { return update.isDone }); err == nil {
 			err = update.err

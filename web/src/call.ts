@@ -310,7 +310,7 @@ export class Call {
   }
 
   /**
-   * Changes the given fields of the device's entry. If `signal` aborts first, the update may still take effect.
+   * Changes the given fields of the device's entry. Overlapping calls take effect in their order, also if `signal` aborts first.
    * A listener becomes a sender once the members have its key, or after 5 s. `startSpeaking` does not wait for that.
    * With `isSender: false`, a sender stops encrypting at once, even if the update fails.
    */

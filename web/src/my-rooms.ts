@@ -50,6 +50,7 @@ export class MyRooms {
     this.#receiveChanges(services).catch((cause: unknown) => {
       const error = convertToError(cause);
       this.#ready.reject(error);
+      this.close();
       this.#events.emit("error", error);
     });
   }

@@ -110,7 +110,9 @@ export class Session implements TransportListener {
   /** The last one that the server has sent, or that of the call which this one continues. */
   rejoinContext: Uint8Array;
   /** Lets a listener that becomes a sender encrypt before the members have its key. */
-  skipsFirstKeyWait = false;
+  skipsFirstKeyWait = () => false;
+  /** Set if the server has refused an update since the last one was queued. */
+  updateRefusal: Error | undefined;
   /** Must be set before the first Join. */
   prefersSummary = false;
   readonly queries: RosterQueries;
@@ -129,7 +131,9 @@ export class Session implements TransportListener {
   }[] = [];
   /** That of the last acknowledged update. */
   #updateEventId: Uint8Array = new Uint8Array();
-  /** The acknowledged updates of a sender that cannot encrypt yet. */
+  /** Set while the own roster entry is a sender from before an acknowledged update to a listener. */
+  #awaitsListenerEntry = false;
+  /** The acknowledged updates that the own roster entry, or the delivery of a first key, has yet to follow. */
   readonly #unfinishedUpdates: { readonly result: Deferred<Receipt>; readonly receipt: Receipt }[] = [];
   /** The own roster entry that `#restoreEntry` compared last. */
   #comparedMember: Member | undefined;
@@ -200,13 +204,15 @@ export class Session implements TransportListener {
     return this.#updates.reduce((isSender, { changes }) => changes.isSender ?? isSender, this.entry.isSender);
   }
 
-  get hasQueuedListenerUpdate(): boolean {
-    return this.#updates.some(({ changes }) => changes.isSender === false);
+  /** Whether the own roster entry is about to become a listener, if only briefly. */
+  get hasPendingListenerUpdate(): boolean {
+    return this.#awaitsListenerEntry || this.#updates.some(({ changes }) => changes.isSender === false);
   }
 
   update(changes: Partial<Entry>, hand?: HandChange): Deferred<Receipt> {
     if (this.stage !== "active") throw new Error("the call has ended");
     const result = new Deferred<Receipt>();
+    this.updateRefusal = undefined;
     if (this.#updates.push({ changes, hand, result }) === 1) this.#sendUpdate();
     return result;
   }
@@ -484,8 +490,9 @@ export class Session implements TransportListener {
       leftIds: this.#leftIds,
       identityKey: await this.device.getIdentityKey(),
       sendKeepAlive: () => this.transport.requestKeepAlive(),
-      skipsFirstKeyWait: () => this.skipsFirstKeyWait,
+      skipsFirstKeyWait: () => this.skipsFirstKeyWait(),
       onChange: () => {
+        this.#awaitsListenerEntry &&= this.membership?.ring.isSender === true;
         this.#restoreEntry();
         this.#finishJoin();
         this.#finishUpdates();
@@ -549,6 +556,7 @@ export class Session implements TransportListener {
       this.#updates.shift();
       this.#sendUpdate();
       this.#restoreEntry();
+      this.listener.handleChange();
     };
     const { hand } = update;
     this.#sendRequest(connection, {
@@ -561,6 +569,7 @@ export class Session implements TransportListener {
       isNeeded: () => this.#updates[0] === update && membership.isAttached(connection),
       onReceipt: (receipt) => {
         this.entry = entry;
+        this.#awaitsListenerEntry = !entry.isSender && membership.ring.isSender;
         this.#updateEventId = Uint8Array.from(receipt.eventId);
         if (hand) update.result.resolve(receipt);
         else this.#unfinishedUpdates.push({ result: update.result, receipt });
@@ -568,6 +577,7 @@ export class Session implements TransportListener {
         sendNext();
       },
       onRefusal: (error) => {
+        this.updateRefusal = error;
         update.result.reject(error);
         sendNext();
       },
@@ -599,8 +609,8 @@ export class Session implements TransportListener {
   }
 
   #finishUpdates(): void {
-    const { canSend, stageRole = "speaker" } = this.membership ?? {};
-    if (this.entry.isSender && !canSend && mayDistributeKeys(stageRole)) return;
+    const { canSend = false, stageRole = "speaker" } = this.membership ?? {};
+    if (canSend !== (this.entry.isSender && mayDistributeKeys(stageRole))) return;
     for (const { result, receipt } of this.#unfinishedUpdates.splice(0)) result.resolve(receipt);
   }
 

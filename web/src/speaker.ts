@@ -1,5 +1,5 @@
 import { type Clock, second, Timer } from "./clock.js";
-import { convertToError, FrameError } from "./errors.js";
+import { FrameError } from "./errors.js";
 import { Deferred } from "./events.js";
 import type { Session } from "./session.js";
 import { mayDistributeKeys, maySend } from "./stage.js";
@@ -18,10 +18,8 @@ export class Speaker {
   #isListening = false;
   /** The running calls of `start` that began after the last mute. */
   readonly #starts = new Set<object>();
-  /** Exists while a caller waits for the device to be a sender that may encrypt. */
-  #readiness: Deferred<void> | undefined;
-  /** The update that `#readiness` waits for, until it has settled. */
-  #update: object | undefined;
+  /** The callers that wait for the device to be a sender that may encrypt, and whether each one starts. */
+  readonly #waiters = new Map<Deferred<void>, boolean>();
   readonly #retentionTimer: Timer;
 
   constructor(
@@ -29,6 +27,7 @@ export class Speaker {
     clock: Clock,
     private readonly onChange: () => void,
   ) {
+    session.skipsFirstKeyWait = () => this.#starts.size > 0;
     this.#retentionTimer = new Timer(clock, () => session.willBeSender && session.update({ isSender: false }));
   }
 
@@ -39,23 +38,24 @@ export class Speaker {
 
   prepare(): Deferred<void> {
     if (!this.#isPermitted(false)) throw new FrameError("not-permitted");
-    return this.#becomeSender();
+    const readiness = this.#becomeSender(false);
+    this.handleChange();
+    return readiness;
   }
 
   async start(signal: AbortSignal | undefined): Promise<void> {
     if (!this.#isPermitted(true)) throw new FrameError("not-permitted");
     signal?.throwIfAborted();
-    const readiness = this.#becomeSender();
-    const start = {};
-    this.#starts.add(start);
-    this.session.skipsFirstKeyWait = this.#readiness !== undefined;
+    const readiness = this.#becomeSender(true);
+    this.#starts.add(readiness);
     this.session.membership?.poll();
     this.onChange();
     try {
       await readiness.wait(signal);
-      if (this.#starts.has(start)) this.#isPaused = false;
+      if (this.#starts.has(readiness)) this.#isPaused = false;
     } finally {
-      if (this.#starts.delete(start) && this.isMuted) this.stop();
+      this.#waiters.delete(readiness);
+      if (this.#starts.delete(readiness) && this.isMuted) this.stop();
     }
   }
 
@@ -76,51 +76,41 @@ export class Speaker {
   /** Must follow every change of the session. */
   handleChange(): void {
     const { session } = this;
-    if (session.stage !== "active") {
-      this.#retentionTimer.stop();
-      this.#settleReadiness(session.error ?? new Error("the device left the call"));
-    } else if (this.#readiness && !this.#isPermitted(session.skipsFirstKeyWait)) {
-      this.#settleReadiness(new FrameError("not-permitted"));
-    } else if (session.membership?.canSend && session.willBeSender && !session.hasQueuedListenerUpdate) {
-      this.#settleReadiness();
-    } else if (!session.willBeSender && !this.#update) {
-      this.#settleReadiness(new Error("a later update has made the device a listener"));
+    if (session.stage !== "active") this.#retentionTimer.stop();
+    for (const [readiness, isStarting] of this.#waiters) {
+      const failure = this.#findFailure(isStarting);
+      if (failure) readiness.reject(failure);
+      else if (session.membership?.canSend && !session.hasPendingListenerUpdate) readiness.resolve();
+      else continue;
+      this.#waiters.delete(readiness);
     }
+  }
+
+  #findFailure(isStarting: boolean): Error | undefined {
+    const { stage, error, willBeSender, updateRefusal } = this.session;
+    if (stage !== "active") return error ?? new Error("the device left the call");
+    if (!this.#isPermitted(isStarting)) return new FrameError("not-permitted");
+    return willBeSender ? undefined : (updateRefusal ?? new Error("a later update has made the device a listener"));
   }
 
   #isPermitted(isStarting: boolean): boolean {
     return (isStarting ? maySend : mayDistributeKeys)(this.session.membership?.stageRole ?? "speaker");
   }
 
-  #becomeSender(): Deferred<void> {
+  #becomeSender(isStarting: boolean): Deferred<void> {
     const { session } = this;
     if (session.stage !== "active") throw new Error("the call has ended");
     this.#retentionTimer.stop();
     // A device that would not send without this request is paused.
     this.#isPaused ||= this.#isListening || !session.willBeSender;
     this.#isListening = false;
-    const readiness = (this.#readiness ??= new Deferred());
     if (!session.willBeSender) {
-      const update = (this.#update = session.update({ isSender: true }));
-      void update.promise
-        .then(() => undefined, convertToError)
-        .then((refusal) => {
-          if (this.#update !== update) return;
-          this.#update = undefined;
-          if (refusal) this.#settleReadiness(refusal);
-          else this.handleChange();
-        });
+      session.update({ isSender: true });
       // This overlaps the update's round trip.
       session.membership?.ring.agreeWithMembers();
     }
-    this.handleChange();
+    const readiness = new Deferred<void>();
+    this.#waiters.set(readiness, isStarting);
     return readiness;
-  }
-
-  #settleReadiness(error?: Error): void {
-    if (error) this.#readiness?.reject(error);
-    else this.#readiness?.resolve();
-    this.#readiness = this.#update = undefined;
-    this.session.skipsFirstKeyWait = false;
   }
 }

@@ -78,3 +78,5 @@
 - [An unmute sent up to 500 ms of sound from before it](unmute-sends-earlier-frames.md)
 - [A forward step of the wall clock lost frames in the TypeScript SDK](clock-step-loses-frames.md)
 - [The backoff of a congestion outlasted a power loss of the server](backoff-outlasts-a-power-loss.md)
+- [In Go, waiting updates and hands took effect in any order](go-updates-lose-their-order.md)
+- [The SDKs answered the same transcripts differently](transcripts-differ.md)

@@ -28,6 +28,8 @@ export class VirtualClock implements Clock {
   getTime = () => this.now;
   getActiveTime = () => this.now;
 
+  constructor(private readonly waitForSdk = waitUntilIdle) {}
+
   startTimer(delay: number, callback: () => void): () => void {
     const timer = { dueAt: this.now + Math.max(Math.ceil(delay), 0), callback };
     this.timers.add(timer);
@@ -37,7 +39,7 @@ export class VirtualClock implements Clock {
   async advance(duration: number): Promise<void> {
     const end = this.now + duration;
     for (;;) {
-      await waitUntilIdle();
+      await this.waitForSdk();
       const [timer] = [...this.timers].sort((left, right) => left.dueAt - right.dueAt);
       if (!timer || timer.dueAt > end) break;
       this.timers.delete(timer);
