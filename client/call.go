@@ -195,7 +195,7 @@ func (c *Call) setObserver(observer *Observer) {
 func (c *Client) newCall() *Call {
 	call := &Call{client: c, clock: c.options.Clock, entry: &pb.Update{}}
 	call.speaker, call.messenger = speaker{call: call}, messenger{owner: call}
-	call.stateOwner = call
+	call.stateOwner, call.queueOwner = call, call
 	call.stageOwner, call.diagnosed = call, call
 	call.connector.initialize(c, call)
 	return call

@@ -10,6 +10,7 @@ import (
 
 // updateQueue is the part of a Call that orders its Updates as the application has asked for them. The call's mutex guards it.
 type updateQueue struct {
+	queueOwner *Call
 	// updates are unfinished, oldest first. Only the first is in flight.
 	updates []*operation
 	// updateRefusal is set if the server has refused an Update since the last one was queued.
@@ -19,55 +20,55 @@ type updateQueue struct {
 }
 
 // queueUpdate must be followed by advance.
-func (c *Call) queueUpdate(update *operation) error {
-	if c.endErr != nil || c.leave != nil {
+func (q *updateQueue) queueUpdate(update *operation) error {
+	if c := q.queueOwner; c.endErr != nil || c.leave != nil {
 		return cmp.Or(c.endErr, ErrLeft)
 	}
-	c.updates, c.updateRefusal = append(c.updates, update), nil
-	c.notifyWaiters()
+	q.updates, q.updateRefusal = append(q.updates, update), nil
+	q.queueOwner.notifyWaiters()
 	return nil
 }
 
 // willBeSender reports what the entry will state once the queued Updates are acknowledged.
-func (c *Call) willBeSender() bool {
-	for _, update := range slices.Backward(c.updates) {
+func (q *updateQueue) willBeSender() bool {
+	for _, update := range slices.Backward(q.updates) {
 		if update.entry != nil {
 			return update.entry.IsSender
 		}
 	}
-	return c.entry.IsSender
+	return q.queueOwner.entry.IsSender
 }
 
 // hasPendingListenerUpdate reports whether the own roster entry is about to become a listener, if only briefly.
-func (c *Call) hasPendingListenerUpdate() bool {
-	return c.awaitsListenerEntry || slices.ContainsFunc(c.updates, func(update *operation) bool { return update.entry != nil && !update.entry.IsSender })
+func (q *updateQueue) hasPendingListenerUpdate() bool {
+	return q.awaitsListenerEntry || slices.ContainsFunc(q.updates, func(update *operation) bool { return update.entry != nil && !update.entry.IsSender })
 }
 
 // resolveEntry returns the entry that the first Update states.
-func (c *Call) resolveEntry() *pb.Update {
-	update := c.updates[0]
+func (q *updateQueue) resolveEntry() *pb.Update {
+	update := q.updates[0]
 	if update.keepsData {
-		update.entry.ApplicationData = c.entry.ApplicationData
+		update.entry.ApplicationData = q.queueOwner.entry.ApplicationData
 	}
-	return cmp.Or(update.entry, c.entry)
+	return cmp.Or(update.entry, q.queueOwner.entry)
 }
 
-func (c *Call) buildUpdate() *pb.Update {
-	update, entry := c.updates[0], c.resolveEntry()
+func (q *updateQueue) buildUpdate() *pb.Update {
+	update, entry := q.updates[0], q.resolveEntry()
 	message := &pb.Update{IsSender: entry.IsSender, ApplicationData: entry.ApplicationData, Hand: update.hand}
 	if update.isSent && update.hand == pb.HandChange_HAND_CHANGE_RAISE {
-		message.IsRepetition, message.PreviousEventId = true, c.updateEventID
+		message.IsRepetition, message.PreviousEventId = true, q.queueOwner.updateEventID
 	}
 	update.isSent = true
 	return message
 }
 
-func (c *Call) finishUpdate(receipt Receipt, err error) {
-	update := c.updates[0]
+func (q *updateQueue) finishUpdate(receipt Receipt, err error) {
+	update := q.updates[0]
 	update.isDone, update.receipt, update.err = true, receipt, err
-	if err == nil {
-		c.entry, c.updateEventID = c.resolveEntry(), bytes.Clone(receipt.EventID)
-		c.awaitsListenerEntry = !c.entry.IsSender && c.membership.ring.IsSender()
+	if c := q.queueOwner; err == nil {
+		c.entry, c.updateEventID = q.resolveEntry(), bytes.Clone(receipt.EventID)
+		q.awaitsListenerEntry = !c.entry.IsSender && c.membership.ring.IsSender()
 	}
-	c.updates, c.updateRefusal = slices.Delete(c.updates, 0, 1), cmp.Or(err, c.updateRefusal)
+	q.updates, q.updateRefusal = slices.Delete(q.updates, 0, 1), cmp.Or(err, q.updateRefusal)
 }

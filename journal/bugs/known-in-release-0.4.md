@@ -69,7 +69,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K61 | A change of `user_claim` in the upgrade from 0.3 goes unnoticed | [Open, with a test](../../test/known-issues/claim-changes-in-an-upgrade) | [What was tried](federation/open-powers-of-one-server.md) |
 | K62 | A replayed mark delays a resume | [Fixed](overload/replayed-resume-mark.md) | [Open](../../test/known-issues/replayed-mark-delays-a-resume) for a replay of the latest mark that has the device's address or overtakes it |
 | K63 | A local user fills the operator's socket | [Fixed](commands/local-user-blocks-commands.md) | |
-| K64 | LiveKit's cryptor plays replays, and its keys never expire | [Open, no test](../../docs/threat-model.md#an-sfu-or-the-network) | [Fixed](sdks/livekit-sfu-forges-frames.md) in browsers. Open with `NewLiveKitKeys`, whose cryptor is not in this repository |
+| K64 | LiveKit's cryptor plays replays, and its keys never expire | [Open, with a test](../../test/known-issues/native-cryptor-keeps-an-expired-key) | [Fixed](sdks/livekit-sfu-forges-frames.md) in browsers. Open with `NewLiveKitKeys`, whose cryptor is not in this repository |
 | K65 | An invite needs no level in room version 3 | [Open, with a test](../../test/known-issues/member-invites-in-version-3) | [Fixed](upgrades/faults-beside-release-0.3.md) for honest servers |
 | K66 | A member forges frames, and a home server invents devices | [Open, with a test](../../test/known-issues/member-forges-a-frame) | [What was tried](federation/open-powers-of-one-server.md) |
 | K67 | A wipe before the first copy blocks the start | [Open, with a test](../../test/known-issues/wipe-before-the-first-copy) | |
@@ -90,7 +90,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K82 | A flood of joiners mutes members | [Open, with a test](../../test/known-issues/flood-of-joiners-mutes-members) | |
 | K83 | A node's loss under a packet limit | [Open, with a test](../../test/known-issues/node-loss-under-a-packet-limit) | |
 | K84 | A sudden packet limit starts a lasting overload | [Open, with a test](../../test/known-issues/sudden-packet-limit) | |
-| K85 | A hung lookup of the mark's subdomain delays a dial | [Open, no test](../decisions/failures/known-limits.md) | |
+| K85 | A hung lookup of the mark's subdomain delays a dial | [Open, with a test](../../test/known-issues/hung-lookup-delays-a-dial) | |
 | K86 | A pause ends a call whose token has expired | [Open, with a test](../../test/known-issues/expired-token-ends-a-call) | |
 | K87 | Wrongful leaves after losses of a majority | [Traced](../decisions/checking/seed-campaign.md#three-seeds-of-release-04) | The promises allow the rejoin of seed 810011. Seed 936002 is K75 |
 | K88 | Quiet calls exceed the CPU | [Open, with a test](../../test/known-issues/quiet-calls-exceed-the-cpu) | |
@@ -109,7 +109,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K101 | A late retry hint after a burst | [Open, with a test](../../test/known-issues/late-retry-hint-after-a-burst) | |
 | K102 | A rising round trip gives `is_mirrored` false | [Fixed](recovery/receipt-gives-up-on-an-answering-mirror.md) | `TestReceiptWaitsForAMirrorThatKeepsAcknowledging` |
 | K103 | A first join among 15,000 past members takes 10 s | [Open, with a test](../../test/known-issues/first-join-fetches-past-members) | [Shortened](federation/first-join-after-many-members.md) |
-| K104 | A load balancer keeps requests on a hung node | [Open, no test](../decisions/failures/node-loss-detection.md) | Fixed for requests over HTTP/2, which `load-balancer.test.ts` tests |
+| K104 | A load balancer keeps requests on a hung node | [Open, with a test](../../test/known-issues/balancer-keeps-a-request-on-a-hung-node) | Fixed for requests over HTTP/2, which `load-balancer.test.ts` tests |
 | K105 | A paused node delays an admission | [Fixed](sdks/paused-node-delays-an-admission.md) | `TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime`. Behind one URL it is part of K104 |
 | K106 | Reconnections that no fault explains | [Open, no test](overload/unplanned-reconnections.md) | Partly traced. The benchmark's report counts them by time, node and error |
 | K107 | Late keys on starved machines | [Open, no test](../decisions/failures/cpu-reserve.md) | Not traced |

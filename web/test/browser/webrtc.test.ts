@@ -12,6 +12,7 @@ import { waitUntil } from "../support/wait.js";
 import type { TrackCounts } from "./webrtc-page.js";
 
 const mimeTypes = ["audio/opus", "video/VP8", "video/VP9", "video/H264"];
+const starvedTimeoutMs = 300_000;
 const [cluster, site, browser] = await Promise.all([
   Cluster.start(),
   serveScript(new URL("webrtc-page.ts", import.meta.url)),
@@ -64,7 +65,7 @@ async function connectDevices(
   const answer = await callPeer(target.page, "createAnswer", name, offer, decrypts ? source.id : "");
   await callPeer(source.page, "acceptAnswer", name, relay.rewriteDescription(1, answer));
   const readCounts = ({ page }: Device) => callPeer(page, "readCounts", name);
-  return { relay, readSent: () => readCounts(source), readReceived: () => readCounts(target) };
+  return { name, relay, readSent: () => readCounts(source), readReceived: () => readCounts(target) };
 }
 
 type Link = Awaited<ReturnType<typeof connectDevices>>;
@@ -80,11 +81,26 @@ async function readMediaVolume(link: Link) {
   return { packetCount: link.relay.framePacketCount, payloadSize };
 }
 
+/**
+ * Requires 10 more frames on each track within 10 s. A busy machine can slow an encoder to under a frame a second, so a
+ * video track has until its sender has encoded 20.
+ */
 async function waitForFrames(link: Link, trackCount = mimeTypes.length): Promise<void> {
-  const start = await readFrameCounts(link);
-  await waitUntil("10 more frames on each track", 10_000, async () => {
-    const counts = await readFrameCounts(link);
-    return counts.filter((count, index) => count >= (start[index] ?? 0) + 10).length === trackCount;
+  // The page of a sender that has only audio may be blocked.
+  const readEncodedCounts = async () =>
+    (trackCount > 1 ? await link.readSent() : []).map(({ frameCount }) => frameCount);
+  const [start, encodedStart, startMs] = [await readFrameCounts(link), await readEncodedCounts(), Date.now()];
+  await waitUntil("10 more frames on each track", starvedTimeoutMs, async () => {
+    const isOverdue = Date.now() - startMs > 10_000;
+    const [encoded, counts] = [isOverdue ? await readEncodedCounts() : [], await readFrameCounts(link)];
+    const lateIndexes = [...Array(trackCount).keys()].filter(
+      (index) => (counts[index] ?? 0) < (start[index] ?? 0) + 10,
+    );
+    for (const index of isOverdue ? lateIndexes : []) {
+      const isStarved = index > 0 && (encoded[index] ?? 0) < (encodedStart[index] ?? 0) + 20;
+      assert.ok(isStarved, `track ${index} has not decoded 10 more frames within 10 s`);
+    }
+    return lateIndexes.length === 0;
   });
 }
 
@@ -107,16 +123,28 @@ test("every codec decodes through a join and a leave, and the leaver is locked o
   await waitForFrames(leaving);
   await sleep(3_000);
   const joiner = await joinDevice();
-  await waitForFrames(await connectDevices(source, joiner));
+  const joining = await connectDevices(source, joiner);
+  await waitForFrames(joining);
 
   // The leaver keeps its keys and its connection.
   await callPeer(leaver.page, "leaveCall");
   await sleep(15_000);
   const [lockedOutCounts, packetCount] = [await readFrameCounts(leaving), leaving.relay.mediaPacketCount];
   await sleep(5_000);
+  await waitUntil(
+    "200 more packets to the leaver",
+    starvedTimeoutMs,
+    () => leaving.relay.mediaPacketCount > packetCount + 200,
+  );
   assert.deepEqual(await readFrameCounts(leaving), lockedOutCounts);
-  assert.ok(leaving.relay.mediaPacketCount > packetCount + 200, "the leaver no longer receives packets");
 
+  await callPeer(source.page, "closeConnection", joining.name);
+  await callPeer(source.page, "closeConnection", leaving.name);
+  await waitUntil(
+    "200 frames on each plain track",
+    starvedTimeoutMs,
+    async () => Math.min(...(await readFrameCounts(plain))) > 200,
+  );
   const [actual, expected] = await Promise.all([measureDecoding(encrypted), measureDecoding(plain)]);
   context.diagnostic(`lost ${encrypted.relay.droppedCount} of ${encrypted.relay.mediaPacketCount} packets`);
   assert.ok(encrypted.relay.droppedCount > 0.018 * encrypted.relay.mediaPacketCount);
