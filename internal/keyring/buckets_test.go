@@ -146,6 +146,18 @@ var bucketScenarios = map[string]func(c bucketCall){
 		c.advanceTime(settleTime)
 		c.withheldCount, c.undecryptableCount = 0, 0
 	},
+	// The receivers have erased their bucket keys with the expired entry of a, which a learns only from its own outage.
+	"sender-returns-after-its-expiry": func(c bucketCall) {
+		c.a.home.isDown = true
+		c.advanceTime(limits.EntryTTL + 10*time.Second)
+		c.removeDevice(c.passive[len(c.passive)-1], false)
+		c.restartServer(c.a.home)
+		c.advanceTime(settleTime)
+		if kind := c.b.lastKinds[c.a]; kind == keyrecord.Bucket {
+			c.t.Fatalf("b got a bucket record, expected an enrolment or a plain record")
+		}
+		c.withheldCount, c.undecryptableCount = 0, 0
+	},
 	"origin-is-downgraded": func(c bucketCall) {
 		for _, isRefusing := range []bool{true, false} {
 			c.b.home.refusesBuckets = isRefusing

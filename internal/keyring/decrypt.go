@@ -82,8 +82,13 @@ func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, h
 	held := &r.keys[reference]
 	// A sender's first frames often arrive before its first key, so that key is requested only after a timeout, by
 	// retryMissingKeys.
-	if reference == 0 && index.GetGeneration() > source.droppedGeneration && !r.isKeyMissing(source) {
-		r.requestKeys(now, source)
+	if reference == 0 && index.GetGeneration() > source.droppedGeneration && r.isOtherSender(source) && !r.isKeyMissing(source) {
+		// Frames cross a cut, and requests do not.
+		if now <= r.origins[source.originIndex].confirmedAt.Add(maxRequestedOriginAge) {
+			r.requestKeys(now, source)
+		} else {
+			source.postponeRequest(now)
+		}
 	}
 	if reference == 0 {
 		return nil, ErrMissingKey

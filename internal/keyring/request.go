@@ -17,6 +17,9 @@ const (
 	// requestBatchInterval is the least time between two unconditional requests. Between servers, a
 	// request for one sender is twice the size of a key, and each further sender adds 8 bytes.
 	requestBatchInterval = 200 * time.Millisecond
+	// maxRequestedOriginAge is the age of its confirmation up to which an origin is asked for a frame's key. It exceeds a keep-alive
+	// and a failover, and ends before the senders beyond a cut switch their keys.
+	maxRequestedOriginAge = 10 * time.Second
 
 	// A sender without a key is asked after twice the longest delay of a first key in the last
 	// delayRetention, within these bounds. P5: the upper one leaves 3 s for the answer.
@@ -80,6 +83,13 @@ func (r *Ring) requestKeys(now clock.Time, source *member) {
 		source.requestableAt = now.Add(requestSpacing<<source.requestCount + pacedWriteCount*r.pace)
 		source.requestCount = min(source.requestCount+1, maxBackoffExponent)
 		r.requested = append(r.requested, source.Handle)
+	}
+}
+
+// postponeRequest replaces a request that cannot arrive. It records the miss for the diagnosis, and the backoff does not grow.
+func (m *member) postponeRequest(now clock.Time) {
+	if now >= m.requestableAt {
+		m.requestCount, m.requestableAt = max(m.requestCount, 1), now.Add(requestSpacing)
 	}
 }
 

@@ -342,6 +342,24 @@ var scenarios = map[string]func(t *testing.T, f call){
 		frame, _ := f.c.ring.encryptFrame(f.now, nil)
 		requireResult(t, f.a, f.c, f.federation, frame, nil)
 	},
+	"frames-cross-a-cut": func(t *testing.T, f call) {
+		f.setLinkCut(0, 2, true)
+		f.advanceTime(30 * time.Second)
+		requireAtMost(t, "request count", f.requestCount, 0)
+		frame, _ := f.c.ring.encryptFrame(f.now, nil)
+		requireResult(t, f.a, f.c, f.federation, frame, ErrMissingKey)
+		f.setLinkCut(0, 2, false)
+		f.requireRecovery()
+	},
+	// The keys of c are kept, and its origin is forgotten.
+	"snapshot-after-a-senders-removal": func(t *testing.T, f call) {
+		f.setLinkCut(0, 2, true)
+		f.advanceTime(16 * time.Second)
+		f.pushDelta(f.a.home, Update{Removals: []Removal{{Handle: f.c.Handle, MayReturn: true}}})
+		snapshot := Update{WrittenAt: f.now, Members: []Member{f.a.Member, f.b.Member}, Confirmations: f.listConfirmations(f.a.home)[:2]}
+		f.a.ring.applyUpdate(f.now, snapshot, true)
+		requireResult(t, f.a, f.c, f.federation, f.requireFrame(f.c), ErrMissingKey)
+	},
 	"listener-becomes-sender": func(t *testing.T, f call) {
 		for _, isSender := range []bool{false, true} {
 			f.a.IsSender = isSender

@@ -6,6 +6,8 @@ const requestInterval = second;
 const maxBackoffExponent = 3;
 /** The least time between two unconditional requests, so that one names many senders. */
 const requestBatchInterval = 200 * millisecond;
+/** The age of its confirmation up to which an origin is asked for a frame's key. */
+const maxRequestedOriginAge = 10 * second;
 /** A sender without a key is asked after twice the longest recent delay of a first key, within these bounds. */
 const minKeyArrivalTimeout = 3 * second;
 const maxKeyArrivalTimeout = 7 * second;
@@ -52,10 +54,17 @@ export class Requester {
 
   /**
    * Requests a key that a frame needs. A sender's first frames often arrive before its first key, so only `poll`
-   * requests that one, after a timeout.
+   * requests that one, after a timeout. Frames cross a cut and requests do not, so an origin that is cut off gets none.
+   * The miss is then recorded for the diagnostics, and the backoff does not grow.
    */
   handleMissingKey(now: number, peer: Peer): void {
-    if (!needsFirstKey(peer)) this.#requestKeys(now, peer);
+    if (needsFirstKey(peer)) return;
+    if (now <= peer.origin.confirmedAt + maxRequestedOriginAge) {
+      this.#requestKeys(now, peer);
+    } else if (this.#isOtherSender(peer) && now >= peer.requestableAt) {
+      peer.requestCount = Math.max(peer.requestCount, 1);
+      peer.requestableAt = now + requestInterval;
+    }
   }
 
   /** Requests a key at once. The device acknowledges its bucket record anyway, so `peer` will soon switch to it. */
