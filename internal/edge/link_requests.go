@@ -118,8 +118,8 @@ func (l *Link) fillWindow(now clock.Time) {
 	for next := l.queue.findNextBacklog(&l.window); next != nil; next = l.queue.findNextBacklog(&l.window) {
 		request, needsClose := l.queue.takeRequest(next, now)
 		input := request.input
-		if input.GetRequest().GetJoin().GetIsMove() && now.Sub(clock.Time(input.WrittenAtUs)) > maxMoveAge {
-			go l.refuseRequests([]waitingRequest{{input: input}}, func() error { return errLateMove })
+		if err := l.checkRequestAge(request, next.membershipID, now); err != nil {
+			go l.refuseRequests([]waitingRequest{request}, func() error { return err })
 		} else {
 			l.window.recordRequest(request.class, now)
 			l.addInput(input)
@@ -128,6 +128,22 @@ func (l *Link) fillWindow(now clock.Time) {
 			l.addInput(newCloseInput(input.Session))
 		}
 	}
+}
+
+// checkRequestAge refuses a request that leaves the queue too long after its device wrote it. P5: the network and this node's readers
+// delay a storm of rejoins by seconds before the queue. membershipID is that of the request's backlog.
+func (l *Link) checkRequestAge(request waitingRequest, membershipID *event.MembershipID, now clock.Time) error {
+	age := now.Sub(clock.Time(request.input.WrittenAtUs))
+	switch {
+	case request.input.GetRequest().GetJoin().GetIsMove() && age > maxMoveAge:
+		return errLateMove
+	case request.class == rejoinClass && age > maxRequestWaits[rejoinClass] && l.edge.overload.isOverloaded.Load() &&
+		(membershipID == nil || !l.edge.leases.hasLease(*membershipID)):
+		l.edge.metrics.shedJoins.Inc()
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, coreRetryDelay,
+			"server %s is overloaded: the rejoin has waited over %v for the network and the event loop", l.edge.self.name, maxRequestWaits[rejoinClass])
+	}
+	return nil
 }
 
 // checkBacklog must be called in each overloadCheckInterval. It sheds the requests that have exceeded maxRequestWaits, and

@@ -207,6 +207,29 @@ func TestRepeatedJoinOfAnUnresumedMemberIsNotShed(t *testing.T) {
 	}
 }
 
+// P5: the rejoin waits 3 s for the core, after 3 s in the network or none.
+func TestRejoinIsShedByItsAgeSinceItsDeviceWroteIt(t *testing.T) {
+	for _, transitDuration := range []time.Duration{0, 3 * time.Second} {
+		runCall(t, 0, func(c *testCall) {
+			core := c.connectSlowCore(500*time.Millisecond, 0)
+			for range 2 * MinWindowSize {
+				d := c.openDevice()
+				d.send(d.newRequest(1, resumeClass))
+			}
+			member := c.openDevice()
+			rejoin := member.newRequest(1, rejoinClass)
+			if err := member.session.HandleMessage(rejoin, c.clock.Now().Add(-transitDuration)); err != nil {
+				c.Fatalf("HandleMessage: %v", err)
+			}
+			time.Sleep(time.Minute)
+			isSent := slices.ContainsFunc(core.listInputs(), func(input handledInput) bool { return input.GetRequest() == rejoin })
+			if refusal := member.listRefusals()[1]; isSent != (transitDuration == 0) || isSent == (refusal.GetRetryAfterMs() > 0) {
+				c.Errorf("after %v in the network, isSent is %t and the refusal is %v", transitDuration, isSent, refusal)
+			}
+		})
+	}
+}
+
 // P6: a late move would displace the connection that its device has kept.
 func TestMoveThatWaitsTooLongForTheWindowIsRefused(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
