@@ -2,7 +2,7 @@
 // new joins.
 //
 // All work is charged to one token bucket. Its rate falls when the host loses packets or lacks CPU time, and rises
-// otherwise (feedback.go). While tokens last, nothing waits. When they run out, work queues by Class, and the time
+// otherwise (feedback.go), and a sudden load starts below it (burst.go). While tokens last, nothing waits. When they run out, work queues by Class, and the time
 // that writes wait is called the pace. A queued write sends whatever its device lacks when it finally runs, so a
 // longer queue means fewer writes and not a growing backlog. New work also needs spare CPU time (reserve.go). See
 // journal/decisions/failures/packet-budget.md.
@@ -116,6 +116,7 @@ type Budget struct {
 	// mutex guards the fields below.
 	mutex                    sync.Mutex
 	controller               controller
+	burst                    burstLimit
 	cpu                      cpuAccount
 	deviceCount, absentCount int
 	tokens                   float64
@@ -134,7 +135,7 @@ type Budget struct {
 
 // New returns a Budget.
 func New(options Options) *Budget {
-	b := &Budget{options: options, controller: newController(float64(options.MaxRate)), refilledAt: options.Clock.Now(), busyAt: never}
+	b := &Budget{options: options, controller: newController(float64(options.MaxRate)), burst: burstLimit{rate: minBurstRate}, refilledAt: options.Clock.Now(), busyAt: never}
 	b.tokens = b.controller.rate * burstDuration.Seconds()
 	return b
 }
@@ -151,7 +152,7 @@ func (b *Budget) Spend(packetCount int) {
 }
 
 func (b *Budget) spend(cost float64) {
-	b.tokens = max(b.tokens-cost, -b.controller.rate*maxDebtDuration.Seconds())
+	b.tokens = max(b.tokens-cost, -b.getRate()*maxDebtDuration.Seconds())
 	b.spentCount += cost
 }
 
@@ -209,10 +210,17 @@ func (b *Budget) hasAbsentDevices() bool {
 	return b.absentCount > 0
 }
 
+// getRate returns the rate of the token bucket.
+func (b *Budget) getRate() float64 { return min(b.controller.rate, b.burst.rate) }
+
+func (b *Budget) getBucketSize() float64 {
+	return min(b.controller.rate*burstDuration.Seconds(), max(b.burst.rate*burstDuration.Seconds(), minBurstSize))
+}
+
 func (b *Budget) refill(now clock.Time) {
 	if now > b.refilledAt {
-		earned := b.controller.rate * now.Sub(b.refilledAt).Seconds()
-		b.tokens = min(b.tokens+earned, b.controller.rate*burstDuration.Seconds())
+		earned := b.getRate() * now.Sub(b.refilledAt).Seconds()
+		b.tokens = min(b.tokens+earned, b.getBucketSize())
 		b.admittedCost, b.refilledAt = max(b.admittedCost-earned, 0), now
 	}
 }
@@ -224,6 +232,7 @@ func (b *Budget) admitTask(class Class, first queuedTask, now clock.Time) (isAdm
 			(b.hasCapacityForJoin(first.cost, now) || b.takeGuaranteedShare(class, first, now))
 		if isAdmitted {
 			b.admittedCost += first.cost
+			b.burst.observeJoin()
 			b.cpu.chargeAdmission()
 		}
 		return isAdmitted
@@ -242,7 +251,7 @@ func (b *Budget) admitTask(class Class, first queuedTask, now clock.Time) (isAdm
 // It spaces tasks evenly, because a host that is short of packets would lose a burst.
 func (b *Budget) takeGuaranteedShare(class Class, first queuedTask, now clock.Time) (isAdmitted bool) {
 	own := &b.queues[class]
-	rate, isCPUShort := b.controller.rate, b.isCPUExhausted()
+	rate, isCPUShort := b.getRate(), b.isCPUExhausted()
 	// A shortage of CPU time lowers the rate in order to merge writes, which must not delay a moderator's connection.
 	if class == Request && b.controller.shortage == CPUShortage && b.cpu.usage.Capacity > 0 {
 		rate, isCPUShort = max(rate, cmp.Or(b.controller.knownRate, b.controller.ceiling)), true
@@ -381,7 +390,7 @@ func (q *queue) removeFirstSince(since clock.Time) Task {
 
 // Status describes a Budget.
 type Status struct {
-	// Rate is in packets a second.
+	// Rate is in packets a second. A sudden load starts at a lower one.
 	Rate float64
 	// Pace is how long writes wait.
 	Pace time.Duration

@@ -78,6 +78,8 @@ type measurement struct {
 	// isUrgentWorkWaiting is set while confirmations or resumes wait for the budget. All less urgent work is then
 	// waiting already, so a lower rate would only delay urgent work.
 	isUrgentWorkWaiting bool
+	// isBucketHalfEmpty shows a lasting excess over the rate before any write waits.
+	isBucketHalfEmpty bool
 	// resumeCount is the returning devices whose handshakes wait for the budget or for a thread.
 	resumeCount int
 }
@@ -247,10 +249,11 @@ func (b *Budget) Run(ctx context.Context) {
 		b.cpu.observeUsage(usage, elapsed, max(now.Sub(dueAt), b.getPace(now)))
 		measured.spentRate, b.spentCount = b.spentCount/elapsed.Seconds(), 0
 		measured.isUrgentWorkWaiting = len(b.queues[Confirmation].tasks)+len(b.queues[Resume].tasks) > 0
-		measured.resumeCount = b.countWaitingResumes()
+		measured.resumeCount, measured.isBucketHalfEmpty = b.countWaitingResumes(), b.tokens < b.getBucketSize()/2
 		// The mean over a pause of the process says nothing about the host's capacity.
 		if elapsed < maxMeasurementDuration {
 			b.controller.observeMeasurement(measured)
+			b.burst.observeMeasurement(measured, b.deviceCount)
 		}
 		// If the next measurement has not ended by busyAt, it is as late as minBusyCount busy measurements would
 		// be.
