@@ -97,7 +97,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K89 | Slow resumes mute senders | [Open, with a test](../../test/known-issues/slow-resumes-mute-senders) | |
 | K90 | A key arrives after its switch | [Open, with a test](../../test/known-issues/key-arrives-after-its-switch) | |
 | K91 | A thin link or a sender's outage loses keys | Open, with tests for [the link](../../test/known-issues/keys-exceed-a-thin-link) and [the outage](../../test/known-issues/rotation-falls-into-an-outage) | |
-| K92 | Joins are late in the failover of 100,000 devices | [Open, no test](../../docs/performance.md#a-large-servers-recovery) | [Shortened](../decisions/failures/prepared-rooms.md) |
+| K92 | Joins are late in the failover of 100,000 devices | [Open, with a test](../../test/known-issues/failover-resumes-delay-a-join) | [Shortened](../decisions/failures/prepared-rooms.md) |
 | K93 | A distant peer's events are late in a slow failover | [Open, with a test](../../test/known-issues/distant-peer-in-a-slow-failover) | |
 | K94 | Repeated pauses of leaders | [Open, with a test](../../test/known-issues/repeated-leader-pauses) | |
 | K95 | Rosters are late after a start from old disks | [Open, with a test](../../test/known-issues/late-mirror-repeats-the-grace-period) | The case of nodes with old disks did not show again in 16 simulated variants |
@@ -111,7 +111,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K103 | A first join among 15,000 past members takes 10 s | [Open, with a test](../../test/known-issues/first-join-fetches-past-members) | [Shortened](federation/first-join-after-many-members.md) |
 | K104 | A load balancer keeps requests on a hung node | [Open, with a test](../../test/known-issues/balancer-keeps-a-request-on-a-hung-node) | Fixed for requests over HTTP/2, which `load-balancer.test.ts` tests |
 | K105 | A paused node delays an admission | [Fixed](sdks/paused-node-delays-an-admission.md) | `TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime`. Behind one URL it is part of K104 |
-| K106 | Reconnections that no fault explains | [Open, no test](overload/unplanned-reconnections.md) | Partly traced. The benchmark's report counts them by time, node and error |
+| K106 | Reconnections that no fault explains | [Open, with a test](../../test/known-issues/cut-causes-reconnections) | [Partly traced](overload/unplanned-reconnections.md). The benchmark's report counts them by time, node and error |
 | K107 | Late keys on starved machines | [Open, no test](../decisions/failures/cpu-reserve.md) | Not traced |
 | K108 | An erasure among a million stays is slow | [Open, no test](../decisions/roster/erasure-by-index.md) | |
 | K109 | A concurrent demotion withdraws a final reason | [Fixed](moderation/final-reason-is-withdrawn.md) | |

@@ -46,3 +46,6 @@
 - [Resumes delayed the leaves behind an update](resumes-delay-a-leave.md)
 - [After a start, a slow server's first roster omitted the members of a connected peer](first-roster-omits-a-queued-peer.md)
 - [Joiners behind a thin link added leavers when that link was replaced](new-link-forgets-a-backlog.md)
+- [The writes of a cut or a heal congested a large server's host for 8 s](unpaced-burst-at-a-heal.md)
+- [Devices kept requesting keys from a server that was cut off](key-requests-across-a-cut.md)
+- [A rejoin was admitted after 8.8 s without a retry hint](late-rejoin-without-a-hint.md)

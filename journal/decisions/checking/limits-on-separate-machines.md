@@ -37,7 +37,7 @@ The *halves* run is `peak` with the even servers cut off from the odd ones from 
   1,730 devices of that node redialled, and the server logged no overload. The rejoins after the lost uplink had no violation: half after 11.9 s, and the last after 19.3.
 
 30104 and 30109 look alike: a heal's burst of rosters and keys exceeds what a slowed machine's network carries, and TCP's backoff then delays some devices for seconds.
-An idle packet budget grows to its ceiling, so it does not pace the start of such a burst. That is inferred from the counters, and no fix was tried.
+An idle packet budget grows to its ceiling, so it does not pace the start of such a burst. That was inferred from the counters. [Later runs](../failures/burst-limit.md) traced it, and have the fix.
 
 ## A wrong guess
 

@@ -58,3 +58,4 @@
 | [addition-age](addition-age.md) | A reader gains a member only on evidence that is under 5 s old at the write |
 | [endings-in-old-copies](endings-in-old-copies.md) | A backup, a stale mirror or a standby undoes no saved restriction |
 | [congestion-backoff](congestion-backoff.md) | Dials and the floor of the rate back off on a congested path |
+| [burst-limit](burst-limit.md) | A sudden load starts at a rate that the host has carried |
