@@ -143,6 +143,29 @@ func TestLockKeepsPresentAndRecentAttendeesOnly(t *testing.T) {
 	})
 }
 
+func TestLockAfterARestartIgnoresAnotherServersClockOffset(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, 90 * time.Second, time.Hour} {
+		runHall(t, abc[:2], func(f *testFederation, roomID string) {
+			a, b := f.servers["a"], f.servers["b"]
+			b.clock = offsetWallClock{f.clock, offset}
+			b.restart()
+			time.Sleep(5 * time.Second)
+			b.visitCall("earlier", roomID)
+			b.attend("present", roomID)
+			time.Sleep(2 * time.Minute)
+			b.visitCall("recent", roomID)
+			a.restart()
+			time.Sleep(5 * time.Second)
+			f.setJoinRule(roomID, pb.JoinRule_JOIN_RULE_INVITE)
+			b.attend("earlier", roomID)
+			b.attend("recent", roomID)
+			if users := a.listUsers(roomID); slices.Contains(users, "@earlier:b") || !slices.Contains(users, "@recent:b") {
+				t.Errorf("with an offset of %v the call has %v, expected the user who left 5 s before the lock, and not the one who left 2 minutes before", offset, users)
+			}
+		})
+	}
+}
+
 func TestLockByAServerThatHasJustEnteredKeepsTheAttendees(t *testing.T) {
 	runHall(t, abc, func(f *testFederation, roomID string) {
 		a, b, c := f.servers["a"], f.servers["b"], f.servers["c"]

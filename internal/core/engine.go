@@ -200,7 +200,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
-		GetSigningKey: options.GetSigningKey, Directory: options.Directory, GetQueuedSize: e.getQueuedSize, GetEventAllowance: e.getEventAllowance,
+		GetSigningKey: options.GetSigningKey, GetWallTime: options.Clock.WallTime, Directory: options.Directory, GetQueuedSize: e.getQueuedSize, GetEventAllowance: e.getEventAllowance,
 		IsBehind: func(p *replication.Peer) bool {
 			return e.calls.IsOverloaded() || e.rooms.Deferred.Count() > 0 || e.peerPriority.lateAt[p.Name] != 0
 		},

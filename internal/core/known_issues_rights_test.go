@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -30,16 +31,19 @@ func TestUnprovableBanOfAFormerModeratorWithholdsNoKey(t *testing.T) {
 	})
 }
 
-// No promise needs synchronised clocks. This is TestLockAfterARestartKeepsRecentAttendeesOnly with a wall clock that is ahead.
-func TestLockAfterARestartOmitsAnEarlierAttendeeOfAServerWithAFastClock(t *testing.T) {
+// No promise needs synchronised clocks. This is TestLockAfterARestartIgnoresAnotherServersClockOffset with a clock that is corrected.
+func TestLockAfterARestartOmitsAnEarlierAttendeeAcrossAClockStep(t *testing.T) {
 	runHall(t, abc[:2], func(f *testFederation, roomID string) {
 		a, b := f.servers["a"], f.servers["b"]
 		if !*omitsTrigger {
-			b.clock = offsetWallClock{f.clock, time.Hour}
-			b.restart()
-			time.Sleep(5 * time.Second)
+			b.clock = offsetWallClock{f.clock, 2 * time.Minute}
 		}
+		b.restart()
+		time.Sleep(5 * time.Second)
 		b.visitCall("earlier", roomID)
+		b.clock = f.clock
+		b.restart()
+		time.Sleep(5 * time.Second)
 		b.attend("present", roomID)
 		time.Sleep(2 * time.Minute)
 		a.restart()
@@ -69,5 +73,28 @@ func TestFalseRefusalHidesNoMemberOfAnotherServer(t *testing.T) {
 		if !slices.Contains(b.listUsers(roomID), "@u:a") {
 			t.Error("server b hides the live member of server a")
 		}
+	})
+}
+
+// The case "lock and a rename" of TestMigrationRestoresWhatVersion2Loses, after which each server writes a baseline.
+func TestMigrationRestoresALockFromBeforeEveryBaseline(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		f.keepRoomVersion2()
+		a, b, roomID := f.servers["a"], f.servers["b"], f.createForkableRoom()
+		must(b.engine.SetJoinRule(f.t.Context(), roomID, "@junior:b", pb.JoinRule_JOIN_RULE_PUBLIC))
+		time.Sleep(time.Second)
+		b.isolate()
+		must(b.engine.SetJoinRule(f.t.Context(), roomID, "@senior:b", pb.JoinRule_JOIN_RULE_INVITE))
+		must(a.engine.SetRoomName(f.t.Context(), roomID, "@owner:a", "concurrent"))
+		f.healAll()
+		for _, userID := range []string{"@owner:a", "@u:b", "@u:c"} {
+			body := event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")
+			body.IsBaseline = !*omitsTrigger
+			f.servers[event.GetServerName(userID)].commitBody(roomID, body)
+			time.Sleep(time.Second)
+		}
+		a.enableMigration()
+		time.Sleep(5 * time.Second)
+		f.expectJoinRule(roomID, abc, pb.JoinRule_JOIN_RULE_INVITE)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/core/account"
 	"github.com/rollcall/rollcall/internal/core/requests"
@@ -251,6 +252,53 @@ func TestReplayedSuspensionUndoesNoLaterReinstatement(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			if a.replayLate(lost); a.isAnyAccessDenied() {
 				t.Errorf("clockOffset %s: the lost suspension has undone the later reinstatement", clockOffset)
+			}
+		})
+	}
+}
+
+// S5: no restore separates the two branches, and the disk that had only the second is lost too.
+func TestReplayOfTwoBranchesKeepsTheLaterReinstatement(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		must(0, a.joinRoom("u", f.shareRoom("a")))
+		first := a.loseRecords(func() { a.setAccess("@u:a", true) })
+		second := a.loseRecords(func() { a.setAccess("@u:a", true); a.setAccess("@u:a", false) })
+		if a.replayLate(append(first, second...)...); a.isAnyAccessDenied() {
+			t.Error("the lost suspension has undone the later reinstatement")
+		}
+	})
+}
+
+func TestSavedReinstatementLiftsOnlyEarlierSuspensions(t *testing.T) {
+	const depth, restoredDepth = 5, 1 << 40
+	newSuspension := func(logDepth uint64, replacedIDs ...int64) *pb.AccessRule {
+		return &pb.AccessRule{UserId: "@u:a", IsDenied: true, Revision: 9000, DenialIds: []int64{9000}, ReplacedIds: replacedIDs, ReplacedThroughId: new(int64), LogDepth: logDepth, AcknowledgedLogDepth: new(uint64)}
+	}
+	unsaved := &pb.AccessRule{UserId: "@u:a", Revision: 2000, ReplacedIds: []int64{1000, 2000}, ReplacedThroughId: new(int64), LogDepth: depth}
+	saved := proto.CloneOf(unsaved)
+	saved.SavedReinstatement = &pb.AccessDecision{Id: 2000, LogDepth: depth, IsSaved: true}
+	for name, test := range map[string]struct {
+		replays  [][]*pb.AccessRule
+		isDenied bool
+	}{
+		"suspension last":              {[][]*pb.AccessRule{{unsaved, saved, newSuspension(depth)}}, false},
+		"suspension in a later replay": {[][]*pb.AccessRule{{unsaved, saved}, {newSuspension(depth)}}, false},
+		"suspension in the store":      {[][]*pb.AccessRule{{newSuspension(depth)}, {unsaved, saved}}, false},
+		"unsaved reinstatement":        {[][]*pb.AccessRule{{newSuspension(depth), unsaved}}, true},
+		"suspension that knows it":     {[][]*pb.AccessRule{{unsaved, saved, newSuspension(depth, 1000, 2000)}}, true},
+		"suspension that prevailed":    {[][]*pb.AccessRule{{newSuspension(depth), unsaved, saved, newSuspension(depth, 1000, 2000)}}, true},
+		"accepted loss":                {[][]*pb.AccessRule{{unsaved, saved, newSuspension(restoredDepth)}}, true},
+		"accepted loss, later replay":  {[][]*pb.AccessRule{{unsaved, saved}, {newSuspension(restoredDepth)}}, true},
+	} {
+		runFederation(t, abc[:1], func(f *testFederation) {
+			a := f.servers["a"]
+			f.startCall(abc[:1])
+			for _, rules := range test.replays {
+				a.replayLate(wire.Encode(&pb.LogRecord{AccessRules: rules}))
+			}
+			if actual := a.isAnyAccessDenied(); actual != test.isDenied {
+				t.Errorf("%s: denial is %t, expected %t", name, actual, test.isDenied)
 			}
 		})
 	}

@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"maps"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -14,65 +12,9 @@ import (
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-// requestRate bounds one kind of request before it reaches the core. Anyone with a link can create guests, so the limits of one
-// account bound nothing.
-type requestRate struct {
-	subject          string
-	perSecond, burst int
-}
-
-var (
-	linkRedemptionRate   = requestRate{"redemptions of one guest link", 200, 4000}
-	serverRedemptionRate = requestRate{"redemptions of guest links", 1000, 20_000}
-	// knockRate lets one account's share of limits.MaxRoomKnockCount renew their knocks twice over.
-	knockRate = requestRate{"knocks", 5000, limits.MaxRoomKnockCount}
-)
-
-// rateTable is safe for concurrent use.
-type rateTable struct {
-	mutex sync.Mutex
-	// allowances may omit the full ones. It is pruned when it has doubled.
-	allowances  map[[2]string]clock.Allowance
-	prunedCount int
-}
-
-func (t *rateTable) admitRequest(rate requestRate, key string, now clock.Time) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	cost, allowance := time.Second/time.Duration(rate.perSecond), t.allowances[[2]string{rate.subject, key}]
-	if !allowance.TrySpend(now, cost, cost*time.Duration(rate.burst)) {
-		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, time.Second, "the server is over its limit of %d %s a second", rate.perSecond, rate.subject)
-	}
-	if t.allowances[[2]string{rate.subject, key}] = allowance; len(t.allowances) > 2*t.prunedCount {
-		maps.DeleteFunc(t.allowances, func(_ [2]string, kept clock.Allowance) bool { return kept.IsFull(now) })
-		t.prunedCount = len(t.allowances)
-	}
-	return nil
-}
-
-// admitShare charges a request to its sponsor's share of rate, and then to rate. The requests of ended links have an equal share of
-// their own, and use none of rate.
-func (t *rateTable) admitShare(rate requestRate, payer sponsor, now clock.Time) error {
-	share := requestRate{rate.subject + " for one account and its guests", limits.GetShare(rate.perSecond), limits.GetShare(rate.burst)}
-	if payer.hasLinkEnded {
-		share.subject = rate.subject + " for the ended links of one account"
-	}
-	if err := t.admitRequest(share, payer.userID, now); err != nil || payer.hasLinkEnded {
-		return err
-	}
-	return t.admitRequest(rate, "", now)
-}
-
-// sponsor is the account to which a request is charged. userID is empty for a link that is deleted.
-type sponsor struct {
-	userID       string
-	hasLinkEnded bool
-}
 
 // guestService implements GuestService.
 type guestService struct {
@@ -81,7 +23,7 @@ type guestService struct {
 }
 
 func newGuestService(s *server) guestService {
-	return guestService{s, &rateTable{allowances: map[[2]string]clock.Allowance{}}}
+	return guestService{s, newRateTable()}
 }
 
 // admitLinkRequest charges a request by a link's holder to its creator. It reads outside the core, whose load the rates bound.

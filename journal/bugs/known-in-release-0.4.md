@@ -15,7 +15,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K7 | A snapshot of memory undoes mirrored writes | [Open, with a test](../../test/known-issues/memory-snapshot-undoes-a-ban) | |
 | K8 | A rolled-back majority resumes a leaver | [Open, with a test](../../test/known-issues/rolled-back-majority-resumes-a-leaver) | |
 | K9 | A retirement revokes an honest event | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | [What was tried](federation/open-powers-of-one-server.md) |
-| K10 | An event that lost in a fork of room version 2 stays lost | [Open, no test](../decisions/roster/room-version-2-migration.md) | Its case beside 0.3 is fixed |
+| K10 | An event that lost in a fork of room version 2 stays lost | [Open, with a test](../../test/known-issues/version-2-fork-loses-a-lock) | Its case beside 0.3 is fixed |
 | K11 | A late closing ends a later joiner | [Fixed](moderation/final-reason-is-withdrawn.md) | |
 | K12 | A restart returns an ended member | [Fixed](moderation/final-reason-is-withdrawn.md) | |
 | K13 | A promotion returns an ended member | [Fixed](moderation/final-reason-is-withdrawn.md) | |
@@ -31,22 +31,22 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K23 | A forwarded renewal returns a member whose leave was lost | [Open, with a test](../../test/known-issues/two-snapshots-return-a-leaver) | [Fixed](memberships/wiped-peer-lists-a-lost-leaver.md) for a server with evidence of its loss |
 | K24 | A lost kick returns before the next join | [Open, with a test](../../test/known-issues/late-join-after-a-returned-kick) | The reason is now `ENTRY_EXPIRED` |
 | K25 | Concurrent joins exceed `max_call_size` | [Open, with a test](../../test/known-issues/concurrent-joins-exceed-the-call-size) | |
-| K26 | A lost suspension undoes a reinstatement | [Open, with a test](../../test/known-issues/lost-suspension-undoes-a-reinstatement) | |
+| K26 | A lost suspension undoes a reinstatement | [Fixed](recovery/lost-suspension-undoes-a-reinstatement.md) | For a reinstatement that was saved |
 | K27 | Release 0.3 repeats a lifted ban | [Fixed](upgrades/faults-beside-release-0.3.md) | |
 | K28 | An unmeasured reboot refuses a waiting join | [Impossible](../../test/known-issues/reboot-refuses-a-waiting-join) | |
 | K29 | An unmeasured reboot spares an overtaken join | [Impossible](../../test/known-issues/reboot-spares-an-overtaken-join) | |
 | K30 | A removal from 0.3 has no age | [Fixed](upgrades/faults-beside-release-0.3.md) | |
 | K31 | Release 0.3 answers a removal early | [Fixed](upgrades/faults-beside-release-0.3.md) | |
 | K32 | A slow tab's join ends as `REPLACED` | [Open, with a test](../../test/known-issues/slow-lobby-join-is-replaced) | |
-| K33 | A join just before a removal's receipt is refused once | [Open, no test](../decisions/roster/joins-in-transit.md) | |
-| K34 | A refusal names a lifted ban | [Open, no test](../decisions/roster/joins-in-transit.md) | |
-| K35 | A lock dates departures by a wall clock | [Open, with a test](../../test/known-issues/lock-trusts-a-wall-clock) | |
-| K36 | Wall clocks decide floors | [Open, no test](../decisions/roster/ended-rights.md) | [Fixed](moderation/servers-disagree-on-a-timed-floor.md) for a floor's length. Stamps still order concurrent grants |
+| K33 | A join just before a removal's receipt is refused once | [Open, with a test](../../test/known-issues/join-before-a-receipt-is-refused) | |
+| K34 | A refusal names a lifted ban | [Open, with a test](../../test/known-issues/join-ends-for-a-lifted-ban) | |
+| K35 | A lock dates departures by a wall clock | [Open, with a test](../../test/known-issues/lock-trusts-a-wall-clock) | [Fixed](moderation/lock-trusts-another-clock.md) for a constant error |
+| K36 | Wall clocks decide floors | [Open, with a test](../../test/known-issues/slow-clock-loses-a-later-floor) | Fixed for [a floor's length](moderation/servers-disagree-on-a-timed-floor.md), and for [a later restriction](moderation/earlier-floor-outlasts-a-silence.md) |
 | K37 | A long adoption delays a lease | [Fixed](nodes/long-adoption-delays-a-lease.md) | |
 | K38 | `max_devices_per_user` is exceeded while an index is built | [Fixed](nodes/device-limit-during-a-migration.md) | |
 | K39 | A revoked invitation stays listed | [Fixed](moderation/ended-invite-stays-listed.md) | |
 | K40 | A guest's ban is not listed | [Fixed](moderation/event-stream-omits-restrictions.md) | |
-| K41 | A kick of a misspelt ID succeeds | [Open, no test](../decisions/checking/town-hall-trial.md) | Its case beside 0.3 is fixed |
+| K41 | A kick of a misspelt ID succeeds | [Open, with a test](../../test/known-issues/kick-of-a-misspelt-id-succeeds) | Its case beside 0.3 is fixed |
 | K42 | Ghosts and expiries in overlapping crash loops | [Open, no test](../decisions/failures/large-server-leads.md) | Never reproduced |
 | K43 | A tester's P4 alerts in a crash loop | [Open, no test](nodes/nodes-leads.md) | Never reproduced |
 | K44 | One violation of P7 on a starved worker | [Open, no test](../decisions/speed/generator-speed.md) | Never reproduced |
@@ -113,7 +113,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K105 | A paused node delays an admission | [Fixed](sdks/paused-node-delays-an-admission.md) | `TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime`. Behind one URL it is part of K104 |
 | K106 | Reconnections that no fault explains | [Open, with a test](../../test/known-issues/cut-causes-reconnections) | [Partly traced](overload/unplanned-reconnections.md). The benchmark's report counts them by time, node and error |
 | K107 | Late keys on starved machines | [Open, no test](../decisions/failures/cpu-reserve.md) | Not traced |
-| K108 | An erasure among a million stays is slow | [Open, no test](../decisions/roster/erasure-by-index.md) | |
+| K108 | An erasure among a million stays is slow | [Open, with a test](../../test/known-issues/erasure-rewrites-the-whole-log) | |
 | K109 | A concurrent demotion withdraws a final reason | [Fixed](moderation/final-reason-is-withdrawn.md) | |
 | K110 | A guest returns after a reversed ban or rule | [Fixed](moderation/final-reason-is-withdrawn.md) | |
 | K111 | A reversed lock withdraws a final reason | [Fixed](moderation/final-reason-is-withdrawn.md) | |

@@ -258,6 +258,28 @@ func TestRevokedWithdrawalHidesNoInvitation(t *testing.T) {
 }
 
 // The wall clocks would give the opposite order.
+// The inviter's server reaches its other peers throughout, and they have its log.
+func TestErasureCoversAnUndeliveredInvitationThatWasRestored(t *testing.T) {
+	t.Parallel()
+	for name, changeDisk := range map[string]func(*Server) error{"wipe": (*Server).WipeData, "snapshot": restoreFirstCopy} {
+		t.Run(name, func(t *testing.T) {
+			simulateNotices(t, 0, func(f noticeFixture) {
+				laterRoomID := f.createPublicRoom()
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				f.cutServer(serverC)
+				f.chair.inviteUser(f.roomID, "Budget", f.ann)
+				time.Sleep(time.Minute)
+				f.eraseUser(f.ann)
+				later := f.chair.inviteUser(laterRoomID, "Budget", f.ann)
+				time.Sleep(time.Second)
+				f.restartServer(serverA, changeDisk)
+				f.healNetwork()
+				f.requireThroughout(time.Second, f.ann.verifyList(later))
+			})
+		})
+	}
+}
+
 func TestErasureCoversOnlyTheEarlierOfTwoUndeliveredInvitations(t *testing.T) {
 	simulateNotices(t, 0, func(f noticeFixture) {
 		laterRoomID := f.createPublicRoom()

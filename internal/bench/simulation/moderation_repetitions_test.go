@@ -259,3 +259,103 @@ func TestRepetitionWritesNothingInARoomOfSeveralServers(t *testing.T) {
 		}
 	}
 }
+
+// Server B gets the ban, and server A gets nothing back. With five servers, server A keeps a write quorum without server B.
+func TestSuccessfulRepetitionOverridesAnUnbanBehindAOneWayCut(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, time.Minute} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			simulateRoom(t, 5, func(base *fixture) {
+				f := newRestrictionFixture(base)
+				clerk, mirrors := f.addModerator(serverB, "clerk").Rooms, f.Servers[serverC:serverC+2]
+				ban := func() error { return restrictions["ban"](f.Context(), f) }
+				time.Sleep(time.Second)
+				for _, server := range f.Servers {
+					f.Network.CutOneWay(f.Servers[serverB].Name, server.Name)
+				}
+				for _, mirror := range mirrors {
+					mirror.Crash()
+				}
+				time.Sleep(defaultRoundTrip)
+				if err := ban(); client.FindUnsavedReceipt(err) == nil {
+					f.Fatalf("the first ban returned %v, expected an unsaved answer", err)
+				}
+				f.requireNoError(getError(clerk.UnbanUser(f.Context(), &pb.UnbanUserRequest{RoomId: f.roomID, UserId: f.targetID})))
+				for _, mirror := range mirrors {
+					f.requireNoError(mirror.Start())
+				}
+				time.Sleep(delay)
+				f.waitUntil(30*time.Second, ban)
+				f.Network.HealAll()
+				time.Sleep(limits.ConvergenceTimeout)
+				if _, err := f.newRoomClient(serverA, "target").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID}); err == nil {
+					f.Error("the user has joined after the success of the repeated ban")
+				}
+			})
+		})
+	}
+}
+
+// The first write has made the target absent, and the restart makes the request write again.
+func TestRepetitionIsNotRefusedForItsOwnEffect(t *testing.T) {
+	t.Parallel()
+	for name, restrict := range restrictions {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 3, func(base *fixture) {
+				f := newRestrictionFixture(base)
+				f.addModerator(serverB, "clerk")
+				f.sendUnsaved(func() error { return restrict(f.Context(), f) })
+				f.restartServer(serverA, nil)
+				time.Sleep(limits.ConvergenceTimeout)
+				f.requireNoError(restrict(f.Context(), f))
+			})
+		})
+	}
+}
+
+// The removal has ended the guest's admission. The last request is the retry of one whose answer was lost.
+func TestRepeatedRemovalOfAGuestSucceeds(t *testing.T) {
+	simulateRoom(t, 3, func(base *fixture) {
+		f := newRestrictionFixture(base)
+		guest, _ := f.addGuest(f.createChairLink(), "guest")
+		remove := func() error {
+			return getError(f.plain.Rooms.RemoveFromCall(f.Context(), &pb.RemoveFromCallRequest{RoomId: f.roomID, UserId: guest.id}))
+		}
+		f.sendUnsaved(remove)
+		f.target.hangUp()
+		f.requireNoError(remove())
+		f.requireNoError(remove())
+	})
+}
+
+// Server B lacks the first write, and yet its later floor overrides that.
+func TestSuccessfulRepetitionOverridesAFloorBehindACut(t *testing.T) {
+	for _, name := range []string{"silence", "floor of one user", "floor of all users"} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 5, func(base *fixture) {
+				f := newRestrictionFixture(base)
+				clerk, mirrors := f.addModerator(serverB, "clerk"), f.Servers[serverC:serverC+2]
+				restrict := func() error { return restrictions[name](f.Context(), f) }
+				time.Sleep(time.Second)
+				f.cutServer(serverB)
+				time.Sleep(20 * time.Second)
+				for _, mirror := range mirrors {
+					mirror.Crash()
+				}
+				if err := restrict(); client.FindUnsavedReceipt(err) == nil {
+					f.Fatalf("the first request returned %v, expected an unsaved answer", err)
+				}
+				time.Sleep(time.Second)
+				f.requireNoError(f.giveFloorTo(clerk, f.targetID))
+				for _, mirror := range mirrors {
+					f.requireNoError(mirror.Start())
+				}
+				time.Sleep(limits.ConvergenceTimeout)
+				f.requireNoError(restrict())
+				f.Network.HealAll()
+				if time.Sleep(limits.ConvergenceTimeout); f.target.GetStage().Role == roleFloor {
+					f.Error("the user has the floor after the success of the repetition")
+				}
+			})
+		})
+	}
+}

@@ -65,6 +65,7 @@ func (t *Table) DecideAccess(userID, deviceID string, isDenied bool) (markSaved 
 		if t.accessRules[key] == rule {
 			rule.LocalDecision.IsSaved = true
 			t.options.Pipeline.GetWrites().PutAccessRule(rule)
+			t.logAccessRule(rule)
 		}
 	}
 }
@@ -74,6 +75,10 @@ func (t *Table) ReplayAccessRule(replayed *pb.AccessRule) {
 	key := accessKey{replayed.UserId, replayed.DeviceId}
 	current := t.accessRules[key]
 	history, replayedHistory := decodeAccessHistory(current), decodeAccessHistory(replayed)
+	if t.replayEvidence[key] == nil {
+		t.replayEvidence[key] = newReplayEvidence(current)
+	}
+	t.replayEvidence[key].addRule(replayedHistory, replayed.SavedReinstatement)
 	mergedHistory := t.olderBranches.mergeHistories(key, history, replayedHistory)
 	merged := mergedHistory.encodeRule(key)
 	if proto.Equal(merged, history.encodeRule(key)) {
@@ -90,6 +95,10 @@ func (t *Table) ReplayAccessRule(replayed *pb.AccessRule) {
 
 // MarkReplayed logs the decisions that have prevailed in the replay, so that they also prevail in a later replay.
 func (t *Table) MarkReplayed() {
+	for key, evidence := range t.replayEvidence {
+		t.applySavedReinstatements(key, evidence)
+	}
+	clear(t.replayEvidence)
 	for key := range t.unloggedKeys {
 		t.logAccessRule(t.accessRules[key])
 	}
@@ -102,11 +111,14 @@ func (t *Table) MarkReplayed() {
 // was saved is known to every later run, unless an operator has accepted its loss in a restore.
 func isLocalDecisionLater(current *pb.AccessRule, replayed accessHistory) bool {
 	local := current.GetLocalDecision()
-	return local != nil && !replayed.knowsDecision(local) && (current.IsDenied || local.IsSaved && !hasRestoreBetween(local.LogDepth, replayed.logDepth))
+	return local != nil && (current.IsDenied && !replayed.knowsDecision(local) || local.IsSaved && !replayed.mayFollowSaved(local))
 }
 
 func (t *Table) logAccessRule(rule *pb.AccessRule) {
 	logged := proto.CloneOf(rule)
+	if logged.LocalDecision.GetIsSaved() && !logged.IsDenied {
+		logged.SavedReinstatement = logged.LocalDecision
+	}
 	logged.LocalDecision = nil
 	record := t.options.Pipeline.GetLogRecord(proto.Size(logged))
 	record.AccessRules = append(record.AccessRules, logged)

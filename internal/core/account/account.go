@@ -22,8 +22,9 @@ type Table struct {
 	options     Options
 	accessRules map[accessKey]*pb.AccessRule
 	// unloggedKeys has the rules for MarkReplayed.
-	unloggedKeys  map[accessKey]bool
-	olderBranches olderBranches
+	unloggedKeys   map[accessKey]bool
+	olderBranches  olderBranches
+	replayEvidence map[accessKey]*replayEvidence
 	// roomCountBounds has an upper bound of the rooms of each user who has joined one since ClearRoomCounts.
 	roomCountBounds map[string]int
 	// suspendedWriteCounts has the number of writes that this run has recorded for each suspended user.
@@ -34,7 +35,7 @@ type Table struct {
 func New(options Options, rules []*pb.AccessRule) *Table {
 	t := &Table{
 		options: options, unloggedKeys: make(map[accessKey]bool), olderBranches: make(olderBranches), accessRules: make(map[accessKey]*pb.AccessRule),
-		roomCountBounds: make(map[string]int), suspendedWriteCounts: make(map[string]int),
+		replayEvidence: make(map[accessKey]*replayEvidence), roomCountBounds: make(map[string]int), suspendedWriteCounts: make(map[string]int),
 	}
 	for _, rule := range rules {
 		t.accessRules[accessKey{rule.UserId, rule.DeviceId}] = rule

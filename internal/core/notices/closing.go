@@ -94,6 +94,15 @@ func (t *Table) EraseUser(erasure *pb.Erasure) {
 	t.rows.PurgeNotices() // It covers those that were deleted earlier.
 }
 
+// readInviteAgeMs returns a lower bound of the age of this server's invite. The event has its date, so a replay restores that too.
+func (t *Table) readInviteAgeMs(notice *pb.Notice) int64 {
+	invite, err := t.options.GetStore().FindControlEvent(store.HashRoomID(notice.RoomId), event.ID(notice.Id))
+	if t.options.CheckStore(err); invite == nil || invite.Signed.RemovalElapsedUs == 0 {
+		return 0
+	}
+	return max(t.options.GetElapsedTime().Sub(elapsed.Time(invite.Signed.RemovalElapsedUs)).Milliseconds(), 0)
+}
+
 // precedesErasure reports whether a received invitation is certainly older than its user's erasure. The transit and a downtime that the
 // announcer has not measured only make it look younger, and such a downtime of this server leaves the order unknown.
 func (t *Table) precedesErasure(notice *pb.Notice) bool {

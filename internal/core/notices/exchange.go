@@ -13,7 +13,6 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
-	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -151,8 +150,8 @@ func (p *peer) buildPage() *pb.NoticePage {
 		for _, notice := range stored {
 			if notice.IsRing {
 				notice.RemainingMs, notice.EndElapsedUs = GetRemainingMs(notice.Notice, options.GetElapsedTime()), 0
-			} else if notice.CreatedElapsedUs != 0 {
-				notice.AgeMs, notice.CreatedElapsedUs = max(options.GetElapsedTime().Sub(elapsed.Time(notice.CreatedElapsedUs)).Milliseconds(), 0), 0
+			} else if !notice.IsWithdrawal {
+				notice.AgeMs = p.table.readInviteAgeMs(notice.Notice)
 			}
 			page.Notices, p.sentNotices[string(notice.Id)] = append(page.Notices, notice.Notice), notice.Notice
 		}

@@ -10,8 +10,6 @@
 package notices
 
 import (
-	"bytes"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/core/loopstate"
@@ -90,13 +88,6 @@ func (t *Table) setNotice(key store.NoticeKey, next *pb.Notice) {
 		next = nil
 	}
 	previous := t.findNotice(key)
-	if next != nil && key.UserServer != t.options.ServerName && !next.IsRing && !next.IsWithdrawal {
-		if bytes.Equal(previous.GetId(), next.Id) {
-			next.CreatedElapsedUs = previous.CreatedElapsedUs
-		} else if t.isServing {
-			next.CreatedElapsedUs = int64(t.options.GetElapsedTime())
-		}
-	}
 	if proto.Equal(previous, next) {
 		return
 	}

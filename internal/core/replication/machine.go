@@ -22,6 +22,7 @@ type Options struct {
 	// TickInterval is the time between two calls of Tick.
 	TickInterval  time.Duration
 	GetSigningKey func() ed25519.PrivateKey
+	GetWallTime   func() time.Time
 	Directory     Directory
 	// GetQueuedSize returns the bytes that wait on the events lane of a peer's link.
 	GetQueuedSize func(*Peer) int

@@ -26,6 +26,8 @@ type Peer struct {
 	// ServedAt is the arrival of the peer's last renewal or roster report on a link of this run, or zero. PreviousLinkServedAt is its value at
 	// the start of the latest link.
 	ServedAt, PreviousLinkServedAt clock.Time
+	// UnlinkedAt is the end of the last link of this run, or zero.
+	UnlinkedAt clock.Time
 	// incarnation is from the last renewal, and renewedIncarnation and logIndex are from the last full one.
 	incarnation, renewedIncarnation event.Incarnation
 	logIndex                        uint64
@@ -135,6 +137,9 @@ func (m *Machine) addLinkReasons(p *Peer, delta int) {
 	}
 }
 
+// HasNewLink reports whether the present link began after since.
+func (p *Peer) HasNewLink(since clock.Time) bool { return p.isLinked && p.linkedAt > since }
+
 func (m *Machine) chargeWork(p *Peer, eventCount int) {
 	if eventCount > 0 {
 		effects := m.getEffects()
@@ -160,6 +165,9 @@ func (m *Machine) HandleLinkUp(p *Peer) {
 // HandleLinkDown keeps later renewals from applying to a room until it has been summarised again, since
 // events may be lost with the link.
 func (m *Machine) HandleLinkDown(p *Peer) {
+	if p.isLinked {
+		p.UnlinkedAt = m.now
+	}
 	p.isLinked, p.frames, p.unreachableOrigins, p.deferredRooms = false, nil, nil, nil
 	clear(p.awaitingRenewal)
 	clear(p.postponed[:])

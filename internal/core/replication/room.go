@@ -58,6 +58,9 @@ type Origin struct {
 	Entries *roster.Origin
 	// IsParticipant is set while the server has a joined user in the resolved state.
 	IsParticipant bool
+	// WallTimeMs is zero, or the last RoomSummary.wall_time_ms of the peer, which was handled at WallTimeArrivedAt.
+	WallTimeMs        int64
+	WallTimeArrivedAt clock.Time
 	// needsConfirmation makes the next delta carry the origin's confirmation.
 	needsConfirmation bool
 	// publishedEpoch is the link epoch of the last renewal that the origin followed.

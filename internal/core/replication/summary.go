@@ -42,6 +42,9 @@ func (m *Machine) sendSummary(recipient *Origin, summary *pb.RoomSummary, cache 
 	if summary.IsAnswer {
 		summary.MemberCount = uint32(recipient.Room.Roster.Len() - recipient.Entries.CountShown())
 	}
+	if summary.NeedsAnswer || summary.IsAnswer {
+		summary.WallTimeMs = m.options.GetWallTime().UnixMilli()
+	}
 	mayHaveRestarted := !recipient.Entries.IsCovered() || recipient.Entries.GetAbsences() != nil
 	if mayHaveRestarted && (summary.NeedsAnswer || summary.IsAnswer) {
 		summary.ShownPrefixes = recipient.Entries.ListShownPrefixes()
@@ -76,6 +79,9 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 	sender := m.EnsureOrigin(r, p.Name)
 	m.checkAwaitedWatermarks(sender, watermarks, summary.NeedsAnswer)
 	m.recordShownPrefixes(sender, summary.ShownPrefixes)
+	if summary.WallTimeMs != 0 {
+		sender.WallTimeMs, sender.WallTimeArrivedAt = summary.WallTimeMs, m.now
+	}
 	// A copy, because pushes raise it while the request still needs the original.
 	sender.hasRefused, sender.hasStated, sender.stated = false, true, slices.Clone(watermarks[p.Name])
 	if !sender.isCovered() {

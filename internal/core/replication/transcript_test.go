@@ -45,7 +45,7 @@ type transcript struct {
 func newTranscript(t *testing.T, participants ...string) *transcript {
 	s := &transcript{t: t, isCreated: true, progress: GraphComplete}
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	s.Machine = New(Options{ServerName: "a", StartedAt: clock.Epoch, CreatedAt: clock.Epoch, TickInterval: tickInterval, GetSigningKey: func() ed25519.PrivateKey { return key }, Directory: s, GetQueuedSize: func(*Peer) int { return 0 }, GetEventAllowance: func(*Peer) int { return math.MaxInt }, IsBehind: func(*Peer) bool { return false }, HasKnownLoss: func() bool { return false }})
+	s.Machine = New(Options{ServerName: "a", StartedAt: clock.Epoch, CreatedAt: clock.Epoch, TickInterval: tickInterval, GetSigningKey: func() ed25519.PrivateKey { return key }, GetWallTime: func() time.Time { return time.UnixMilli(0) }, Directory: s, GetQueuedSize: func(*Peer) int { return 0 }, GetEventAllowance: func(*Peer) int { return math.MaxInt }, IsBehind: func(*Peer) bool { return false }, HasKnownLoss: func() bool { return false }})
 	s.SetTime(clock.Epoch)
 	s.MarkReplayed()
 	s.room = s.AddRoom(roomID, []byte("hash"), roster.New(func(*roster.Entry) pb.LeaveReason { return 0 }), s, nil)

@@ -218,7 +218,8 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 		}
 		relation := r.getRelation(targetID)
 		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
-		case action.requiresInvite && relation != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
+		case action.requiresInvite && relation != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE &&
+			(relation != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE || !findRecentWrite(ctx, s).isPending()):
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has no open invite", typedID)
 		case action == ActionUnban && !isBanned:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %.80q is not banned", typedID)
@@ -289,7 +290,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 			if r.Admissions.IsGuest(targetID) {
 				deviceID = "" // Only the removal of all devices voids an admission.
 			}
-			if err := cmp.Or(r.CheckRequest(roomsync.RemoveFromCall), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
+			if err := cmp.Or(r.CheckRequest(roomsync.RemoveFromCall), r.checkRemovalTarget(typedID, targetID, deviceID, findRecentWrite(ctx, s) != 0)); err != nil {
 				return nil, err
 			}
 			return r.buildRemoval(userID, targetID, deviceID), nil
@@ -300,10 +301,10 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 
 // checkRemovalTarget accepts a member or an attendee without a matching entry, since a device whose lease has fired is in no roster
 // and could rejoin. It does not if the request probably means another entry: one of another login ID of typedID, or one whose
-// device ID differs only in case.
-func (r *Room) checkRemovalTarget(typedID, targetID, deviceID string) error {
+// device ID differs only in case. wasRemoved is set if the same request has been written recently.
+func (r *Room) checkRemovalTarget(typedID, targetID, deviceID string, wasRemoved bool) error {
 	loginIDs, _ := event.ListLoginIDs(typedID) // resolveMember has validated typedID.
-	isAccepted := r.Attendees.MayBeInRoom(targetID)
+	isAccepted := wasRemoved || r.Attendees.MayBeInRoom(targetID)
 	for entry := range r.Roster.ListEntries() {
 		if entry.UserID == targetID && (deviceID == "" || entry.Content.DeviceId == deviceID) {
 			return nil

@@ -66,7 +66,7 @@ func (s *Service) hangUpOwnDevice(ctx context.Context, roomID, userID, deviceID 
 		if err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateDeviceID(deviceID)), r.CheckIdle(), r.checkRemovalTarget(userID, userID, deviceID)); err != nil {
+		if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateDeviceID(deviceID)), r.CheckIdle(), r.checkRemovalTarget(userID, userID, deviceID, false)); err != nil {
 			return nil, err
 		}
 		leave := s.rooms.Calls.HangUpDevice(r.Call, userID, deviceID, writeepoch.GetEpoch(ctx))

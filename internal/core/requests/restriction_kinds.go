@@ -51,6 +51,12 @@ func (s *Service) newRoomRestriction(roomID string, operation roomsync.Operation
 	}}
 }
 
+func newGrantRestriction(s *Service, roomID string, key []any, findEffect func(*Room, elapsed.Time) *effect) restriction {
+	described := s.newRoomRestriction(roomID, roomsync.RemoveFromCall, key, findEffect)
+	described.isGrant = true
+	return described
+}
+
 // isRemoved reports whether a removal at writtenAt has left none of the selected devices in the call, or able to rejoin it. A
 // device that has left since then has no entry, but may have joined after that removal, and have kept its admission or its right to rejoin.
 func (r *Room) isRemoved(writtenAt elapsed.Time, isSelected func(*roster.Entry) bool) bool {
@@ -112,7 +118,7 @@ func (s *Service) describeCallEnd(roomID, moderatorID string, closesCall bool) r
 }
 
 func (s *Service) describeSilence(roomID, moderatorID, typedID string) restriction {
-	return s.newRoomRestriction(roomID, roomsync.RemoveFromCall, []any{"silence", moderatorID, typedID}, func(r *Room, _ elapsed.Time) *effect {
+	return newGrantRestriction(s, roomID, []any{"silence", moderatorID, typedID}, func(r *Room, _ elapsed.Time) *effect {
 		return findUserEffect(r.resolveAnyUser(typedID), func(userID string) bool {
 			return r.Stage.IsSilenced(userID) && r.Stage.FindGrant(kindFloor, userID) == nil
 		})
@@ -121,7 +127,7 @@ func (s *Service) describeSilence(roomID, moderatorID, typedID string) restricti
 
 // describeFloorRevocation takes an empty typedID for all users.
 func (s *Service) describeFloorRevocation(roomID, moderatorID, typedID string) restriction {
-	return s.newRoomRestriction(roomID, roomsync.RemoveFromCall, []any{"floor", moderatorID, typedID}, func(r *Room, _ elapsed.Time) *effect {
+	return newGrantRestriction(s, roomID, []any{"floor", moderatorID, typedID}, func(r *Room, _ elapsed.Time) *effect {
 		if typedID == "" {
 			return newEffectIf(!r.Stage.HasAnyFloor(), &pb.ModerationResult{IsKnownUser: true})
 		}

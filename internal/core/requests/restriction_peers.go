@@ -1,6 +1,8 @@
 package requests
 
 import (
+	"slices"
+
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -8,6 +10,8 @@ import (
 
 // Another server's change is concurrent with a write that the server lacks, and loses to that write as it would to a second one. So
 // only a server that has the write can lift it unseen. Every server that is known to have served since the write counts as having it.
+// So does, before a success, every server that has had a link since: that link may have carried the write and no answer. A grant loses to any later one,
+// so for it every server counts before a success.
 
 // errAwaitsReports makes commitRequest wait for restrictionWrite.query, and execute the write again. No caller gets it.
 var errAwaitsReports = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the repetition awaits the reports of the room's servers")
@@ -30,14 +34,21 @@ func (w *restrictionWrite) isRoomCurrent(writtenAt elapsed.Time) (bool, error) {
 		if max(p.PreviousLinkServedAt, table.Outages.GetEndTime()) > since {
 			return false, nil
 		}
-		if p.ServedAt <= since {
+		if isUnheard := p.ServedAt <= since; isUnheard && !w.isGrant && !p.IsLinked() && p.UnlinkedAt <= since {
+			continue
+		} else if isUnheard && !w.isLogSaved {
+			w.hasUnheardServer = true
 			continue
 		}
 		digest := w.query.findDigest(name)
 		if digest != nil && !digest.HasAnswered {
-			return false, nil
+			// A server that has just started drops a query until it serves, so it gets a second one.
+			if !p.HasNewLink(since) || slices.Contains(w.retriedServers, name) {
+				return false, nil
+			}
+			w.retriedServers = append(w.retriedServers, name)
 		}
-		queriedServers, needsQuery = append(queriedServers, name), needsQuery || digest == nil
+		queriedServers, needsQuery = append(queriedServers, name), needsQuery || !digest.GetHasAnswered()
 	}
 	if needsQuery {
 		w.query = w.service.startRosterQuery(r, queriedServers)

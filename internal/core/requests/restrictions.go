@@ -31,6 +31,8 @@ type restriction struct {
 	key []any
 	// roomID is empty unless other servers can change what the request affects.
 	roomID string
+	// isGrant is set if stamps order the request against other servers' changes, so that a concurrent one can override it.
+	isGrant bool
 	// isTightening is nil for a request that is a restriction in any state.
 	isTightening func() bool
 	// findEffect returns nil unless the request, which was written at writtenAt, has nothing left to change. Its error is a busy one.
@@ -51,7 +53,28 @@ func (r restriction) attachTo(ctx context.Context) context.Context {
 // time of the last write, plus one while that is pending. Its loss causes only a second write.
 type restrictionState uint64
 
+func (s restrictionState) getWriteTime() elapsed.Time { return elapsed.Time(s / 2) }
+
 func (s restrictionState) isPending() bool { return s%2 == 1 }
+
+func (s restrictionState) isRecent(now elapsed.Time) bool {
+	return now < s.getWriteTime().Add(maxRepetitionAge)
+}
+
+func (r restriction) computeDigest() writeepoch.Digest {
+	return sha256.Sum256(fmt.Appendf(nil, "restriction %#v", r.key))
+}
+
+// findRecentWrite returns the state of the restriction of ctx, or zero unless it was written within maxRepetitionAge. That write may have
+// made the target absent, and a refusal for that would keep the caller from ever getting a success.
+func findRecentWrite(ctx context.Context, s *Service) restrictionState {
+	if restricted, isRestriction := ctx.Value(restrictionKey{}).(restriction); isRestriction {
+		if state := restrictionState(s.rooms.Accounts.ReadWriteValue(restricted.computeDigest())); state.isRecent(s.rooms.GetElapsedTime()) {
+			return state
+		}
+	}
+	return 0
+}
 
 // commitRequest runs change in an iteration of a ready server, and waits for the receipt of the event that it returns, which may be nil.
 // The receipt has missing_mirrors if ctx has a restriction that is not saved.
@@ -60,11 +83,13 @@ func (s *Service) commitRequest(ctx context.Context, change func() (*event.Event
 	if !isRestriction {
 		return s.host.Write(ctx, func(finish func(*event.Event, error)) { finish(change()) })
 	}
-	w := restrictionWrite{restriction: restricted, service: s, digest: sha256.Sum256(fmt.Appendf(nil, "restriction %#v", restricted.key))}
+	w := restrictionWrite{restriction: restricted, service: s, digest: restricted.computeDigest()}
 	start := func(finish func(*event.Event, error)) { finish(w.execute(change)) }
 	receipt, missingMirrors, err := s.host.WriteToQuorum(ctx, start)
-	for errors.Is(err, errAwaitsReports) {
-		if err := s.finishRosterQueries(context.WithoutCancel(ctx), w.query); err != nil {
+	for errors.Is(err, errAwaitsReports) || err == nil && len(missingMirrors) == 0 && w.repeated != nil && w.hasUnheardServer {
+		if err == nil {
+			w.isLogSaved = true
+		} else if err := s.finishRosterQueries(context.WithoutCancel(ctx), w.query); err != nil {
 			return nil, err
 		}
 		receipt, missingMirrors, err = s.host.WriteToQuorum(ctx, start)
@@ -93,13 +118,18 @@ type restrictionWrite struct {
 	repeated *effect
 	// query is the last one of isRoomCurrent, or nil.
 	query *rosterQuery
+	// retriedServers has those that have left one query unanswered.
+	retriedServers []string
+	// hasUnheardServer is set if isRoomCurrent has skipped a server that may have the write. It skips none once isLogSaved is set.
+	hasUnheardServer, isLogSaved bool
 }
 
 func (w *restrictionWrite) execute(change func() (*event.Event, error)) (committed *event.Event, err error) {
 	table := w.service.rooms
+	w.repeated, w.hasUnheardServer = nil, false
 	previous := restrictionState(table.Accounts.ReadWriteValue(w.digest))
-	if writtenAt := elapsed.Time(previous / 2); previous.isPending() && table.GetElapsedTime() < writtenAt.Add(maxRepetitionAge) {
-		if w.repeated, err = w.findRepeatedEffect(writtenAt); w.repeated != nil || err != nil {
+	if previous.isPending() && previous.isRecent(table.GetElapsedTime()) {
+		if w.repeated, err = w.findRepeatedEffect(previous.getWriteTime()); w.repeated != nil || err != nil {
 			w.state = previous
 			return nil, err
 		}

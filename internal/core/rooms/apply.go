@@ -281,9 +281,11 @@ func (r *Room) applyEntry(writer *replication.Origin, applied *event.Event, isHi
 }
 
 // dateRemoval sets and returns SignedEvent.removal_elapsed_us of a new control event, which the store and the log then keep.
-// It is zero for an event that is neither a removal nor a closing of the call, or counts as old.
+// It is zero for an event that is neither a removal nor a closing of the call, or counts as old. This server's invites get a date too,
+// which orders them against an erasure.
 func (r *Room) dateRemoval(added *event.Event, source graph.Source) elapsed.Time {
-	if !admission.IsRemoval(added.Body) && !event.IsClosing(added.Body) {
+	isOwnInvite := added.Stream.Origin == r.table.ServerName && added.Body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE
+	if !admission.IsRemoval(added.Body) && !event.IsClosing(added.Body) && !isOwnInvite {
 		return 0
 	}
 	// Without a stated age, a removal counts from its arrival. In a room's history, that would refuse each join that fetches it.

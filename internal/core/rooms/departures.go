@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -19,7 +20,7 @@ const (
 )
 
 // departureLog has the recent ends of attendees' memberships. The leave of a shown entry is dated by its arrival, so no wall clock
-// matters. Any other leave, such as a fetched one or one from before the room's load, is dated by its origin's wall clock.
+// matters. Any other leave, such as a fetched one or one from before the room's load, is dated by two readings of its origin's wall clock.
 type departureLog struct {
 	room *Room
 	// observed is in the order of arrival.
@@ -52,9 +53,9 @@ func (l *departureLog) listRecent() []departure {
 	if r.table.Now.Sub(l.incompleteAt) > recentDepartureAge {
 		return departures
 	}
-	cutoffMs := r.table.Clock.WallTime().Add(-recentDepartureAge).UnixMilli()
 	for _, origin := range r.Origins {
-		remainingCount := 2 * limits.MaxCallSize / len(r.Origins)
+		remainingCount, wallTime := 2*limits.MaxCallSize/len(r.Origins), l.estimateWallTime(origin)
+		cutoffMs, latestMs := wallTime.Add(-recentDepartureAge).UnixMilli(), wallTime.Add(recentDepartureAge).UnixMilli()
 		for _, position := range origin.Streams {
 			isRecent := position.Stream.Class == event.ClassCall
 			for last := position.Highest; isRecent && last > 0 && remainingCount > 0; remainingCount -= departureScanLength {
@@ -62,7 +63,7 @@ func (l *departureLog) listRecent() []departure {
 				r.table.CheckStore(r.table.GetStore().ScanEventRange(r.Hash, position.Stream, scanned, func(stored *event.Event) {
 					if leave := stored.Body.GetCallLeave(); stored.Body.CreatedAtMs < cutoffMs {
 						isRecent = false
-					} else if leave != nil {
+					} else if leave != nil && (stored.Body.CreatedAtMs <= latestMs || event.IsByModerator(leave.Reason)) { // A later date says nothing of its age.
 						departures = append(departures, departure{userID: stored.Body.Sender, isByModerator: event.IsByModerator(leave.Reason)})
 					}
 				}))
@@ -71,4 +72,13 @@ func (l *departureLog) listRecent() []departure {
 		}
 	}
 	return departures
+}
+
+// estimateWallTime returns the present reading of the wall clock of origin. The exchange that follows a load or a new link states it.
+// Without a recent one, it assumes that the clock is like this server's.
+func (l *departureLog) estimateWallTime(origin *replication.Origin) time.Time {
+	if age := l.room.table.Now.Sub(origin.WallTimeArrivedAt); origin.WallTimeMs != 0 && age <= 2*recentDepartureAge {
+		return time.UnixMilli(origin.WallTimeMs).Add(age)
+	}
+	return l.room.table.Clock.WallTime()
 }

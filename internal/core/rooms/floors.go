@@ -57,8 +57,7 @@ func (s *Stage) isOverdue(floor *grant.Grant) bool {
 	return !isSignerHeard && wallTime.Sub(cmp.Or(s.wallDates[floor.ID], wallTime)) >= duration
 }
 
-// revokeEndedFloors revokes the floors for which findRevocationSender has a result. The stamp of each revocation follows that of its floor
-// immediately, so it ends no later floor.
+// revokeEndedFloors revokes the floors for which findRevocationSender has a result.
 func (s *Stage) revokeEndedFloors() {
 	r := s.room
 	if s.grants == nil || !r.Own.IsParticipant {
@@ -66,16 +65,8 @@ func (s *Stage) revokeEndedFloors() {
 	}
 	s.markOverdueFloors()
 	for _, floor := range s.grants.ListFloors() {
-		senderID := s.findRevocationSender(floor)
-		if senderID == "" {
-			continue
-		}
-		s.grants.Clock.NextStamp(r.table.Clock.WallTime()) // It keeps the revocation's stamp within the limit.
-		revocation := &pb.CallGrant{
-			StampUs: floor.StampUs + 1, DurationMs: uint32(limits.MaxGrantDuration.Milliseconds()), UserId: floor.UserId, RevokedKinds: []pb.GrantKind{pb.GrantKind_GRANT_KIND_FLOOR},
-		}
-		if _, err := r.CommitEvent(&pb.Event{Sender: senderID, Content: &pb.Event_CallGrant{CallGrant: revocation}}); err != nil {
-			r.table.Logger.Debug("an ended floor was not revoked", "room", r.ID, "error", err)
+		if senderID := s.findRevocationSender(floor); senderID != "" {
+			s.revokeFloor(floor, floor, senderID)
 		}
 	}
 }
@@ -104,5 +95,6 @@ func (s *Stage) findRevocationSender(floor *grant.Grant) string {
 func CommitEndedRights(r *Room) {
 	r.Admissions.reviewReleases()
 	r.Stage.revokeEndedFloors()
+	r.Stage.repairInversions()
 	r.Admissions.reviewLinks()
 }

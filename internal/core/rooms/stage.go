@@ -35,6 +35,8 @@ type Stage struct {
 	isSuspended bool
 	// awaitsParents is set if a role may depend on a control parent of a grant that the graph lacks.
 	awaitsParents bool
+	// mayHaveInversion is set if a grant has been added, or the policy has changed, since repairInversions.
+	mayHaveInversion bool
 	// nextExpiryAt is zero if no grant will expire.
 	nextExpiryAt elapsed.Time
 	// wallDates has the grants that loadGrants has read.
@@ -114,7 +116,7 @@ func (s *Stage) observeUpdate(changes []roomgraph.Change, mayChangeAuthority, ha
 		s.observeAuthorizedGrant(current.Event)
 	}
 	if isAffected || len(authorized) > 0 {
-		s.isStale = true
+		s.isStale, s.mayHaveInversion = true, true
 		s.room.MarkDirty()
 	}
 	if slices.ContainsFunc(authorized, func(current *grant.Grant) bool { return grant.ChangesGuestBan(current.CallGrant) }) {
@@ -181,7 +183,7 @@ func (s *Stage) loadGrants() *grant.Table {
 func (s *Stage) addGrant(added *event.Event) (isAuthorized bool) {
 	s.grants.Clock.AdvanceLimit(s.room.table.Clock.WallTime())
 	isAuthorized = s.grants.Add(added, elapsed.Time(added.Signed.RemovalElapsedUs), s.room.GetState().WasModerator(added.Body.Sender))
-	s.isStale = s.isStale || isAuthorized
+	s.isStale, s.mayHaveInversion = s.isStale || isAuthorized, s.mayHaveInversion || isAuthorized
 	return isAuthorized
 }
 

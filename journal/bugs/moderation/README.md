@@ -74,3 +74,7 @@
 - [A second withdrawal returned an earlier invitation](second-withdrawal-returns-an-invitation.md)
 - [A server of release 0.4 returned a floor that had ended on the others](previous-release-returns-a-floor.md)
 - [An admitted account could not leave before its server had the room](admitted-account-cannot-leave-before-entering.md)
+- [A lock compared stored departures with the wrong wall clock](lock-trusts-another-clock.md)
+- [An earlier floor from a fast clock outlasted a silence](earlier-floor-outlasts-a-silence.md)
+- [A repeated restriction succeeded although a cut-off server had lifted it](repetition-succeeds-despite-a-lifting.md)
+- [A repeated removal was refused because it had taken effect](repetition-is-refused-for-its-own-effect.md)

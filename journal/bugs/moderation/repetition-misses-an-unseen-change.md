@@ -13,6 +13,6 @@ Otherwise the request writes again. A direct admission counts as a change of the
 **Cost.** A repetition takes one more round trip to the room's servers, or 2 s if one has just gone silent. It writes once more after each broken link to such a server, and after each restart, failover or stall of its own server in a room of several.
 A direct admission causes the write value and the update that a knock causes.
 
-**What remains.** A server that gets the write, and is cut off before its next renewal arrives, counts as lacking it. That is at most 1 s, or a cut in one direction. If it lifts the restriction, a repetition during that cut [is ordered as the first request was](../../../test/known-issues/repetition-behind-a-one-way-cut).
+**What remains.** A server that gets the write, and is cut off before its next renewal arrives, counts as lacking it. That is at most 1 s, or a cut in one direction. If it lifts the restriction, a repetition during that cut [is ordered as the first request was](../../../test/known-issues/repetition-behind-a-one-way-cut), [unless it succeeds](repetition-succeeds-despite-a-lifting.md).
 
 **Tests.** `TestUnsavedRestrictionIsWrittenAgainIfAPeerMayHaveLiftedIt` and `TestUnsavedRemovalEndsAnUnseenAdmission` fail without the fix, except for the latter's cut before the write. `TestRepetitionWritesNothingInARoomOfSeveralServers` guards the other direction.

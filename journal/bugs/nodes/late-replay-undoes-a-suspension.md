@@ -33,7 +33,7 @@ suspension of this release only from a shallower segment. Any other now stays li
 
 | Case | Its twin |
 | --- | --- |
-| [A suspension outlasts a later reinstatement](../../../test/known-issues/lost-suspension-undoes-a-reinstatement) on another branch | The same two runs start from the snapshot in the other order, with the clock set back. Neither run heard of the other, and P4 prefers the suspension |
+| [A suspension outlasts a later reinstatement](../recovery/lost-suspension-undoes-a-reinstatement.md) on another branch, which is since fixed if the reinstatement was saved | The same two runs start from the snapshot in the other order, with the clock set back. Neither run heard of the other, and P4 prefers the suspension |
 | Release 0.2's reinstatement in a deeper segment undoes a later suspension | The reinstatement truly follows the suspension, after a failover to a node of that release |
 
 So no fix is possible for the first. In the second, the rules are the same, but the segments' headers name different predecessors. Using those was not built: a compaction by release 0.2 discards them, and the stored rule would need the ancestry of every segment.

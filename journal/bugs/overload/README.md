@@ -49,3 +49,4 @@
 - [The writes of a cut or a heal congested a large server's host for 8 s](unpaced-burst-at-a-heal.md)
 - [Devices kept requesting keys from a server that was cut off](key-requests-across-a-cut.md)
 - [A rejoin was admitted after 8.8 s without a retry hint](late-rejoin-without-a-hint.md)
+- [Two accounts used up the rates of knocks and redemptions](two-accounts-use-up-a-rate.md)

@@ -55,3 +55,4 @@
 - [A lost suspension outlasted a reinstatement after a restore](first-rule-hides-a-lost-suspension.md)
 - [A malicious mirror interrupted a server with each lost record](mirror-releases-records-singly.md)
 - [A disk error during the first load ended the process](failing-disk-ends-a-start.md)
+- [A lost suspension undid a saved reinstatement that was lost too](lost-suspension-undoes-a-reinstatement.md)

@@ -35,5 +35,5 @@ A run serves only after it has heard a read quorum, so it knows every saved rule
 
 The first plan dropped the second case. That would have failed `TestDecisionAfterAnAcceptedLossOutlastsTheLostOnes`, whose server differs from a rehearsal's copy in exactly that acknowledgement.
 
-[K26](../../../test/known-issues/lost-suspension-undoes-a-reinstatement) stays open, since the first mark is not logged. A logged one would have to lift only the suspensions whose own writer did not know it,
+[K26](../../bugs/recovery/lost-suspension-undoes-a-reinstatement.md) stayed open at first, since the first mark was not logged. A logged one would have to lift only the suspensions whose own writer did not know it,
 and a merged rule does not keep that for each suspension. It errs toward the suspension.

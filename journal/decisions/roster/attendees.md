@@ -40,6 +40,8 @@ An attendee's entry is shown by the resolved state alone: its server user is joi
 - A lock and an end of the call take 7 and 8 bytes for each attendee, for good. A year of weekly locks of 2,000 is 730 KB, or 1.8 s on that link by calculation.
 - A departure from before a failover, or a fetched one, is dated by its origin's wall clock; see [the review](../checking/review-of-room-version-4.md).
 - A server cannot tell a past attendee from a misspelt ID without reading the history. So a kick of either succeeds, and reports an unknown user.
+  A prototype refused the kick if the index of users had no event in the room, and the room's history was complete. It failed `TestKickRefusesTheDelayedFirstJoinOfAnAttendee`:
+  a user whose first join is in transit has no event either, and the kick must end that join. It was not kept.
 
 ## Rooms with a history of members
 

@@ -28,5 +28,5 @@ A fast clock there ends a floor on all servers. One that was visibly set back en
 ## What remains
 
 - An admission worked again if the event that ended it was revoked later, since storing each end would take a write for every guest. The server now [stores the event instead](../../bugs/moderation/revoked-ending-returns-an-admission.md).
-- Stamps order concurrent floors and silences, so wall clocks decide which of two such requests wins. All servers agree on the winner.
+- Stamps order concurrent floors and silences, so wall clocks decide which of two such requests wins. All servers agree on the winner. [A later restriction now wins regardless](../../bugs/moderation/earlier-floor-outlasts-a-silence.md).
 - After an unmeasured downtime, a fast wall clock suspends an admission until it is corrected, and another server's floor until that server is heard.

@@ -451,7 +451,7 @@ type SignedEvent struct {
 	Body []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
 	// Ed25519 by the origin over "rollcall.v1 event" followed by the event ID.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// For a grant, or a removal from the call or the room: an upper bound of its time, on the elapsed clock of the server that stores or
+	// For a grant, a removal from the call or the room, or an invite on its origin: an upper bound of its time, on the elapsed clock of the server that stores or
 	// sends this message. It is not signed, and the API omits it.
 	RemovalElapsedUs int64 `protobuf:"varint,3,opt,name=removal_elapsed_us,json=removalElapsedUs,proto3" json:"removal_elapsed_us,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1849,8 +1849,10 @@ type CallGrant struct {
 	// Empty for all users. Retention, export and erasure treat the event as this user's.
 	UserId string `protobuf:"bytes,3,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	// Each kind occurs at most once in these two. `granted_kinds` needs a `user_id`.
-	GrantedKinds  []GrantKind `protobuf:"varint,4,rep,packed,name=granted_kinds,json=grantedKinds,proto3,enum=rollcall.v1.GrantKind" json:"granted_kinds,omitempty"`
-	RevokedKinds  []GrantKind `protobuf:"varint,5,rep,packed,name=revoked_kinds,json=revokedKinds,proto3,enum=rollcall.v1.GrantKind" json:"revoked_kinds,omitempty"`
+	GrantedKinds []GrantKind `protobuf:"varint,4,rep,packed,name=granted_kinds,json=grantedKinds,proto3,enum=rollcall.v1.GrantKind" json:"granted_kinds,omitempty"`
+	RevokedKinds []GrantKind `protobuf:"varint,5,rep,packed,name=revoked_kinds,json=revokedKinds,proto3,enum=rollcall.v1.GrantKind" json:"revoked_kinds,omitempty"`
+	// Zero for a moderator's request. For a grant that a server signs by itself: the age of the request from which it follows.
+	RequestAgeMs  uint64 `protobuf:"varint,580,opt,name=request_age_ms,json=requestAgeMs,proto3" json:"request_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1918,6 +1920,13 @@ func (x *CallGrant) GetRevokedKinds() []GrantKind {
 		return x.RevokedKinds
 	}
 	return nil
+}
+
+func (x *CallGrant) GetRequestAgeMs() uint64 {
+	if x != nil {
+		return x.RequestAgeMs
+	}
+	return 0
 }
 
 // CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
@@ -2124,14 +2133,15 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x06key_id\x18\x04 \x01(\aR\x05keyId\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignatureB\n" +
 	"\n" +
-	"\b_lock_id\"\xda\x01\n" +
+	"\b_lock_id\"\x81\x02\n" +
 	"\tCallGrant\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
 	"durationMs\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\tR\x06userId\x12;\n" +
 	"\rgranted_kinds\x18\x04 \x03(\x0e2\x16.rollcall.v1.GrantKindR\fgrantedKinds\x12;\n" +
-	"\rrevoked_kinds\x18\x05 \x03(\x0e2\x16.rollcall.v1.GrantKindR\frevokedKinds\"\xa1\x01\n" +
+	"\rrevoked_kinds\x18\x05 \x03(\x0e2\x16.rollcall.v1.GrantKindR\frevokedKinds\x12%\n" +
+	"\x0erequest_age_ms\x18\xc4\x04 \x01(\x04R\frequestAgeMs\"\xa1\x01\n" +
 	"\tCallLeave\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +

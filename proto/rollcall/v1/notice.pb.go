@@ -48,8 +48,6 @@ type Notice struct {
 	InviteId []byte `protobuf:"bytes,160,opt,name=invite_id,json=inviteId,proto3" json:"invite_id,omitempty"`
 	// In a withdrawal: the IDs of the user's earlier invites that have ended likewise, at most 31. It hides them too.
 	EarlierIds [][]byte `protobuf:"bytes,200,rep,name=earlier_ids,json=earlierIds,proto3" json:"earlier_ids,omitempty"`
-	// In an invitation in its announcer's store: zero, or a reading of the elapsed clock that does not precede the invite.
-	CreatedElapsedUs int64 `protobuf:"varint,440,opt,name=created_elapsed_us,json=createdElapsedUs,proto3" json:"created_elapsed_us,omitempty"`
 	// In an invitation on a link: a lower bound of its age at the writing of the frame.
 	AgeMs         int64 `protobuf:"varint,441,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -175,13 +173,6 @@ func (x *Notice) GetEarlierIds() [][]byte {
 		return x.EarlierIds
 	}
 	return nil
-}
-
-func (x *Notice) GetCreatedElapsedUs() int64 {
-	if x != nil {
-		return x.CreatedElapsedUs
-	}
-	return 0
 }
 
 func (x *Notice) GetAgeMs() int64 {
@@ -537,7 +528,7 @@ var File_rollcall_v1_notice_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_notice_proto_rawDesc = "" +
 	"\n" +
-	"\x18rollcall/v1/notice.proto\x12\vrollcall.v1\"\xd0\x03\n" +
+	"\x18rollcall/v1/notice.proto\x12\vrollcall.v1\"\xa9\x03\n" +
 	"\x06Notice\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x17\n" +
 	"\aroom_id\x18\x02 \x01(\tR\x06roomId\x12\x1b\n" +
@@ -554,9 +545,8 @@ const file_rollcall_v1_notice_proto_rawDesc = "" +
 	"\tis_closed\x18\v \x01(\bR\bisClosed\x12\x1c\n" +
 	"\tinvite_id\x18\xa0\x01 \x01(\fR\binviteId\x12 \n" +
 	"\vearlier_ids\x18\xc8\x01 \x03(\fR\n" +
-	"earlierIds\x12-\n" +
-	"\x12created_elapsed_us\x18\xb8\x03 \x01(\x03R\x10createdElapsedUs\x12\x16\n" +
-	"\x06age_ms\x18\xb9\x03 \x01(\x03R\x05ageMs\"\xb8\x01\n" +
+	"earlierIds\x12\x16\n" +
+	"\x06age_ms\x18\xb9\x03 \x01(\x03R\x05ageMsJ\x06\b\xb8\x03\x10\xb9\x03\"\xb8\x01\n" +
 	"\rNoticeMessage\x12$\n" +
 	"\fsubscription\x18\x01 \x01(\bH\x00R\fsubscription\x12-\n" +
 	"\x04page\x18\x02 \x01(\v2\x17.rollcall.v1.NoticePageH\x00R\x04page\x12*\n" +

@@ -1297,7 +1297,10 @@ type RoomSummary struct {
 	// unless it hears them. Only in a room of version 3.
 	RefusedOrigins []string `protobuf:"bytes,11,rep,name=refused_origins,json=refusedOrigins,proto3" json:"refused_origins,omitempty"`
 	// Set while the sender has only a part of a backlog. Markers of users go only to a server outside the room.
-	FetchMarkers  []*FetchMarker `protobuf:"bytes,20,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
+	FetchMarkers []*FetchMarker `protobuf:"bytes,20,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
+	// With `needs_answer` or `is_answer`: the sender's wall clock, from which the receiver computes the ages of the sender's stored leaves.
+	// Release 0.4 sends zero.
+	WallTimeMs    int64 `protobuf:"varint,580,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1417,13 @@ func (x *RoomSummary) GetFetchMarkers() []*FetchMarker {
 		return x.FetchMarkers
 	}
 	return nil
+}
+
+func (x *RoomSummary) GetWallTimeMs() int64 {
+	if x != nil {
+		return x.WallTimeMs
+	}
+	return 0
 }
 
 // SummaryChanges replaces a periodic RoomSummary in a room with many streams. It states nothing for renewals.
@@ -3440,8 +3450,10 @@ type AccessRule struct {
 	AcknowledgedLogDepth *uint64 `protobuf:"varint,440,opt,name=acknowledged_log_depth,json=acknowledgedLogDepth,proto3,oneof" json:"acknowledged_log_depth,omitempty"`
 	// Set while is_denied is from a request that this store has committed. A replay ignores it.
 	LocalDecision *AccessDecision `protobuf:"bytes,10,opt,name=local_decision,json=localDecision,proto3" json:"local_decision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in the log: `local_decision`, in a record that follows its `is_saved`.
+	SavedReinstatement *AccessDecision `protobuf:"bytes,580,opt,name=saved_reinstatement,json=savedReinstatement,proto3" json:"saved_reinstatement,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AccessRule) Reset() {
@@ -3540,6 +3552,13 @@ func (x *AccessRule) GetAcknowledgedLogDepth() uint64 {
 func (x *AccessRule) GetLocalDecision() *AccessDecision {
 	if x != nil {
 		return x.LocalDecision
+	}
+	return nil
+}
+
+func (x *AccessRule) GetSavedReinstatement() *AccessDecision {
+	if x != nil {
+		return x.SavedReinstatement
 	}
 	return nil
 }
@@ -3700,7 +3719,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0eis_call_stream\x18\x03 \x01(\bR\fisCallStream\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12/\n" +
 	"\x13checkpoint_sequence\x18\x05 \x01(\x04R\x12checkpointSequence\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xa7\x04\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xca\x04\n" +
 	"\vRoomSummary\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
 	"\fneeds_answer\x18\x02 \x01(\bR\vneedsAnswer\x12(\n" +
@@ -3714,7 +3733,9 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\fmember_count\x18\n" +
 	" \x01(\rR\vmemberCount\x12'\n" +
 	"\x0frefused_origins\x18\v \x03(\tR\x0erefusedOrigins\x12=\n" +
-	"\rfetch_markers\x18\x14 \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkers\"\xc6\x01\n" +
+	"\rfetch_markers\x18\x14 \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkers\x12!\n" +
+	"\fwall_time_ms\x18\xc4\x04 \x01(\x03R\n" +
+	"wallTimeMs\"\xc6\x01\n" +
 	"\x0eSummaryChanges\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
 	"\fmarks_digest\x18\x02 \x01(\fR\vmarksDigest\x12#\n" +
@@ -3877,7 +3898,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\auser_id\x18\x03 \x01(\tR\x06userId\x12#\n" +
 	"\rdevice_marker\x18\x04 \x01(\x06R\fdeviceMarker\x122\n" +
 	"\aremoval\x18\x05 \x01(\v2\x18.rollcall.v1.LastRemovalR\aremoval\x12\x1b\n" +
-	"\tis_remote\x18\x0f \x01(\bR\bisRemote\"\xc8\x03\n" +
+	"\tis_remote\x18\x0f \x01(\bR\bisRemote\"\x97\x04\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
@@ -3891,7 +3912,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\tlog_depth\x18\t \x01(\x04R\blogDepth\x12:\n" +
 	"\x16acknowledged_log_depth\x18\xb8\x03 \x01(\x04H\x01R\x14acknowledgedLogDepth\x88\x01\x01\x12B\n" +
 	"\x0elocal_decision\x18\n" +
-	" \x01(\v2\x1b.rollcall.v1.AccessDecisionR\rlocalDecisionB\x16\n" +
+	" \x01(\v2\x1b.rollcall.v1.AccessDecisionR\rlocalDecision\x12M\n" +
+	"\x13saved_reinstatement\x18\xc4\x04 \x01(\v2\x1b.rollcall.v1.AccessDecisionR\x12savedReinstatementB\x16\n" +
 	"\x14_replaced_through_idB\x19\n" +
 	"\x17_acknowledged_log_depthJ\x04\b\x05\x10\x06\"Y\n" +
 	"\x0eAccessDecision\x12\x0e\n" +
@@ -4037,11 +4059,12 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	36, // 70: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
 	36, // 71: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
 	39, // 72: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	39, // 73: rollcall.v1.AccessRule.saved_reinstatement:type_name -> rollcall.v1.AccessDecision
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
