@@ -63,8 +63,11 @@ func (r exclusionRules) getStateExclusion(entry *roster.Entry) pb.LeaveReason {
 }
 
 func (r exclusionRules) getOwnExclusion(entry *roster.Entry) pb.LeaveReason {
-	reason, binding := r.getStateExclusion(entry), r.findBindingRemoval(entry)
-	switch {
+	reason := r.getStateExclusion(entry)
+	if reason != notExcluded && reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
+		return reason // The search below takes 80 ms for the 20,000 entries of an ended call.
+	}
+	switch binding := r.findBindingRemoval(entry); {
 	case reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && binding.Reason == notExcluded && r.Admissions.FindBan(entry.UserID) == nil && r.Backlog.deferDroppedJoin(entry):
 		return notExcluded
 	case reason != notExcluded:
