@@ -82,10 +82,10 @@ func (g *Gateway) addGuestService(router *http.ServeMux, allowOrigins func(http.
 	for pattern, maxSize := range map[string]int64{
 		path: maxRoomRequestSize, rollcallv1connect.GuestServiceAdmitKnocksProcedure: maxDecisionRequestSize, rollcallv1connect.GuestServiceRefuseKnocksProcedure: maxDecisionRequestSize,
 	} {
-		router.Handle(pattern, allowOrigins(g.requireUser(limitBody(g.forwardToLeader(g.attachWriteEpoch(service)), maxSize))))
+		router.Handle(pattern, allowOrigins(g.requireUser(g.limitBody(g.forwardToLeader(g.attachWriteEpoch(service)), maxSize))))
 	}
 	_, anonymous := rollcallv1connect.NewGuestServiceHandler(g.options.Guests, g.newServiceOptions(maxSmallFrameSize))
-	router.Handle(rollcallv1connect.GuestServiceRedeemGuestLinkProcedure, allowOrigins(limitBody(g.forwardToLeader(ignoreWriteEpoch(anonymous)), maxSmallFrameSize)))
+	router.Handle(rollcallv1connect.GuestServiceRedeemGuestLinkProcedure, allowOrigins(g.limitBody(g.forwardToLeader(ignoreWriteEpoch(anonymous)), maxSmallFrameSize)))
 }
 
 // ignoreWriteEpoch replaces attachWriteEpoch for a request without a token, which could otherwise evict the epochs of users.

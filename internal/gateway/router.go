@@ -47,7 +47,7 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 		MaxAge:         int(2 * time.Hour / time.Second),
 	})
 	addUserService := func(path string, service http.Handler) {
-		router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.limitUserWatch(g.forwardToLeader(g.attachWriteEpoch(service))), maxRoomRequestSize))))
+		router.Handle(path, crossOrigin.Handler(g.requireUser(g.limitBody(g.limitUserWatch(g.forwardToLeader(g.attachWriteEpoch(service))), maxRoomRequestSize))))
 	}
 	addUserService(rollcallv1connect.NewRoomServiceHandler(g.options.Rooms, g.newServiceOptions(maxRoomRequestSize)))
 	if g.options.SFU != nil {
@@ -64,10 +64,10 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	}
 	if g.options.Events != nil {
 		path, events := rollcallv1connect.NewEventServiceHandler(g.options.Events, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
-		router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeEvents, limitBody(g.forwardToLeader(events), maxAdminRequestSize))))
+		router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeEvents, g.limitBody(g.forwardToLeader(events), maxAdminRequestSize))))
 	}
 	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
-	admin = limitBody(g.forwardToLeader(announceKeepAlives(g.attachWriteEpoch(admin))), maxAdminRequestSize)
+	admin = g.limitBody(g.forwardToLeader(announceKeepAlives(g.attachWriteEpoch(admin))), maxAdminRequestSize)
 	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))
 	for _, procedure := range rosterProcedures {
 		router.Handle(procedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
@@ -108,9 +108,9 @@ func announceKeepAlives(local http.Handler) http.Handler {
 }
 
 // limitBody stops Connect from reading an oversized request to its end just to report its size.
-func limitBody(next http.Handler, maxRequestSize int64) http.Handler {
+func (g *Gateway) limitBody(next http.Handler, maxRequestSize int64) http.Handler {
 	const envelopeHeaderSize = 5
-	return http.MaxBytesHandler(next, maxRequestSize+envelopeHeaderSize)
+	return http.MaxBytesHandler(g.addErrorDetails(next), maxRequestSize+envelopeHeaderSize)
 }
 
 func (g *Gateway) serveReadiness(writer http.ResponseWriter, _ *http.Request) {

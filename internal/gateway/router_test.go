@@ -92,6 +92,8 @@ func TestRequestSizeLimits(t *testing.T) {
 			body := "{}" + strings.Repeat(" ", c.limit-2)
 			h.checkResponse(c.path, c.token, body, 200, "")
 			h.checkResponse(c.path, c.token, body+" ", 429, "larger than")
+			h.checkResponse(c.path, c.token, body+" ", 429, "ERROR_CODE_TOO_LARGE")
+			h.checkResponse(c.path, c.token, `{"unknown": 1}`, 400, "ERROR_CODE_INVALID_ARGUMENT")
 		}
 	})
 }

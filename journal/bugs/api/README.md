@@ -34,3 +34,4 @@
 - [`WatchRosters` reported live members as expired, and a silent one as absent](watch-reports-expiries-and-absences.md)
 - [An abandoned write undid a change under another token](write-epoch-misses-later-changes.md)
 - [A token with the algorithm `Ed25519` was refused](oidc-refuses-ed25519.md)
+- [The refusal of an oversized or malformed request lacked its code](decoding-refusal-lacks-its-code.md)
