@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -62,4 +63,35 @@ func TestRepeatedRaiseTakesEffectOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Devices keep the hand of a member that has not resumed, so its resume changes no queue_version, and a partial list would last.
+func TestQueueWaitsForAHandWhoseDeviceHasNotResumed(t *testing.T) {
+	simulateStage(t, "50", func(f stageFixture) {
+		f.joinListener(serverB, "remote")
+		first, second := f.joinListener(serverA, "first"), f.joinListener(serverA, "second")
+		f.requireNoError(first.RaiseHand(f.Context()))
+		first.host.Pause()
+		f.restartAfterEntryExpiry(serverA)
+		f.requireNoError(second.RaiseHand(f.Context()))
+		verifyQueue := func() error {
+			queue, err := f.chair.Stage.ListHands(f.Context(), &pb.ListHandsRequest{RoomId: f.roomID})
+			if err == nil && queue.HandCount != 2 {
+				f.Fatalf("ListHands has %d hands, and the devices have %d", queue.HandCount, second.GetStage().HandCount)
+			}
+			return err
+		}
+		time.Sleep(time.Second)
+		_, floorError := f.chair.Stage.GiveFloor(f.Context(), &pb.GiveFloorRequest{RoomId: f.roomID})
+		for name, err := range map[string]error{"GiveFloor": floorError, "ListHands": verifyQueue()} {
+			if getRefusal(err).GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+				f.Errorf("%s returned %v, expected UNAVAILABLE", name, err)
+			}
+		}
+		first.host.Resume()
+		f.waitUntil(limits.ConvergenceTimeout, verifyQueue)
+		if actual, expected := f.giveFloor(nil, 0), f.formatUserID(serverA, "first"); actual != expected {
+			f.Errorf("%s has got the floor, expected %s", actual, expected)
+		}
+	})
 }

@@ -358,6 +358,43 @@ func TestRingStopsOnAllDevices(t *testing.T) {
 	}
 }
 
+// The outage exceeds limits.EntryTTL, so no roster of the API has the callee while its server waits for the resume.
+func TestUnlistedUserIsRungUntilItsDeviceResumes(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		chair, callee := f.newListUser(serverA, creatorName), f.newListUser(serverB, "ann")
+		chair.addMember(f.roomID, callee)
+		f.join(serverA, "speaker")
+		device := f.join(serverB, "ann")
+		device.host.Pause()
+		f.restartAfterEntryExpiry(serverB)
+		callee = f.newListUser(serverB, "ann")
+		verifyCaller := func(expected string) func() error {
+			return func() error {
+				if listed, _ := callee.getList(); len(listed) != 1 || listed[0].Ring.CallerID != expected {
+					return fmt.Errorf("the callee lists %+v, expected one room with the caller %q", listed, expected)
+				}
+				return nil
+			}
+		}
+		membershipID := device.GetMembershipID()
+		chair.startRing(client.MyRoom{ID: f.roomID}, callee, time.Minute)
+		f.waitUntil(time.Second, verifyCaller(chair.userID))
+		device.host.Resume()
+		f.waitUntil(limits.ConvergenceTimeout, verifyCaller(""))
+		if actual := device.GetMembershipID(); actual != membershipID {
+			f.Errorf("the device has rejoined as %v, expected a resume of %v", actual, membershipID)
+		}
+	})
+}
+
+// restartAfterEntryExpiry stops a server until the others have expired its entries, and returns once it is ready again.
+func (f *fixture) restartAfterEntryExpiry(server int) {
+	f.Servers[server].Crash()
+	time.Sleep(limits.EntryTTL + 5*time.Second)
+	f.requireNoError(f.Servers[server].Start())
+	f.requireNoError(f.Servers[server].WaitUntilReady(startupTimeout))
+}
+
 func TestRingEndsWithTheCallAndWithItsCallersRight(t *testing.T) {
 	t.Parallel()
 	for name, revokeRing := range map[string]func(f *fixture, chair, clerk *listUser) (any, error){

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
@@ -122,6 +123,9 @@ func (c *stageChange) selectUsers(r *Room) (result *pb.ModerationResult, err err
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "room %s has no stage: set send_level first, to 0 if everyone else may send", r.ID)
 	case c.takesNextHand:
 		first := r.findFirstHand()
+		if err := r.requireListedHands(first); err != nil {
+			return nil, err
+		}
 		if first == nil {
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no hand is raised in room %s", r.ID)
 		}
@@ -168,6 +172,24 @@ func (r *Room) listHands() (raised []*roster.Entry) {
 	return raised
 }
 
+// requireListedHands fails while the devices' queue has a hand that listHands omits, because its device has yet to resume. That resume
+// changes no queue_version, so a partial list would stay on display. Only the hands before lastEntry count, unless that is nil.
+func (r *Room) requireListedHands(lastEntry *roster.Entry) error {
+	isOmitted := func(entry *roster.Entry) bool {
+		return entry.Stage.HandRaisedAtUs != 0 && !entry.IsListed() && (lastEntry == nil || roster.CompareHands(entry, lastEntry) < 0)
+	}
+	hasOmittedHand := slices.ContainsFunc(r.Call.RetainedEntries, isOmitted)
+	if r.Own.Entries.GetAbsences() != nil {
+		for entry := range r.Own.Entries.ListEntries() {
+			hasOmittedHand = hasOmittedHand || entry.IsShown() && isOmitted(entry)
+		}
+	}
+	if hasOmittedHand {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second, "a member of room %s has a raised hand, and its device has yet to resume after an outage", r.ID)
+	}
+	return nil
+}
+
 // sortHands sorts by roster.CompareHands. It copies the times first, since a comparison of two entries costs two cache misses.
 func sortHands(raised []*roster.Entry) {
 	type hand struct {
@@ -204,7 +226,7 @@ func (s StageRequests) ListHands(ctx context.Context, userID string, request *pb
 	err := s.Service.readRoom(ctx, request.RoomId, userID, func(r *Room) {
 		raised := r.listHands()
 		sortHands(raised)
-		incomplete, response.HandCount = r.RequireRoster(true), uint32(len(raised))
+		incomplete, response.HandCount = cmp.Or(r.RequireRoster(true), r.requireListedHands(nil)), uint32(len(raised))
 		response.Entries = make([]*pb.RosterEntry, min(response.HandCount, cmp.Or(request.Limit, response.HandCount)))
 		wallTime := s.Service.rooms.Clock.WallTime()
 		for index := range response.Entries {

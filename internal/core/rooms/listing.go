@@ -7,6 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -84,8 +85,13 @@ func (l *Listings) observeChanges(r *Room, changes []roomgraph.Change, mayHaveNe
 	}
 }
 
-// observeRoster follows each publication of the roster of r.
-func (l *Listings) observeRoster(r *Room) {
+// observeRoster follows each publication of the roster of r. A user that is listed again, as after its resume, stops ringing.
+func (l *Listings) observeRoster(r *Room, changes []roster.Change) {
+	for _, change := range changes {
+		if entry := change.Entry; entry.Origin == r.Own.Entries && entry.IsListed() {
+			l.table.Notices.StopRings(entry.UserID, r.ID)
+		}
+	}
 	if size := r.Roster.Len(); size != r.listedCallSize {
 		r.listedCallSize = size
 		l.setCallSize(r.Hash, size)
@@ -107,9 +113,17 @@ func (l *Listings) PublishCallSizes(isUrgent bool) {
 	}
 }
 
-// IsInCall reports whether a local user has a device in a room's call.
+// IsInCall reports whether the API lists a device of a local user in a room's call. An unlisted one may never resume.
 func (l *Listings) IsInCall(userID, roomID string) bool {
 	l.table.Deferred.Adopt(roomID)
 	r := l.table.Loaded[roomID]
-	return r != nil && len(l.table.Calls.ListDevices(userID)) > 0 && r.Attendees.IsInCall(userID)
+	if r == nil || len(l.table.Calls.ListDevices(userID)) == 0 {
+		return false
+	}
+	for entry := range r.Own.Entries.ListEntries() {
+		if entry.UserID == userID && entry.IsListed() {
+			return true
+		}
+	}
+	return false
 }

@@ -91,7 +91,7 @@ func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster
 			notifyWatchers(r.ID, removals)
 		}
 		notifyWatchers(r.ID, changes)
-		r.table.Listings.observeRoster(r)
+		r.table.Listings.observeRoster(r, changes)
 		changes = append(changes, entryRetainer{r}.releaseEntries()...)
 		r.table.Calls.PublishRoom(r.Call, append(changes, entryDecider{r}.decideEntries()...), r.TakeOriginChanges())
 	}

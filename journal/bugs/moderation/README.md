@@ -78,3 +78,5 @@
 - [An earlier floor from a fast clock outlasted a silence](earlier-floor-outlasts-a-silence.md)
 - [A repeated restriction succeeded although a cut-off server had lifted it](repetition-succeeds-despite-a-lifting.md)
 - [A repeated removal was refused because it had taken effect](repetition-is-refused-for-its-own-effect.md)
+- [After an outage, a ring was reported as delivered and never shown](ring-lost-after-an-outage.md)
+- [After an outage, the chair's list lacked a raised hand](hand-list-stale-after-an-outage.md)
