@@ -43,3 +43,4 @@
 | [dial-review](dial-review.md) | Review of the congestion backoff, slow paths, dials through voters, the resume reserve and shared OIDC keys |
 | [operator-tools-test](operator-tools-test.md) | Backups, upgrades from every release, changes of nodes and interrupted commands on real processes |
 | [typescript-checker](typescript-checker.md) | The promise checker of the TypeScript SDK, transcripts for both SDKs, and a WebRTC test on a starved core |
+| [clients-behind-proxies](clients-behind-proxies.md) | Both SDKs, the call page and LiveKit behind nginx and HAProxy, and beside release 0.4 |
