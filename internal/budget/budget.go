@@ -135,7 +135,7 @@ type Budget struct {
 
 // New returns a Budget.
 func New(options Options) *Budget {
-	b := &Budget{options: options, controller: newController(float64(options.MaxRate)), burst: burstLimit{rate: minBurstRate}, refilledAt: options.Clock.Now(), busyAt: never}
+	b := &Budget{options: options, controller: newController(float64(options.MaxRate)), burst: burstLimit{peakRate: minBurstRate}, refilledAt: options.Clock.Now(), busyAt: never}
 	b.tokens = b.controller.rate * burstDuration.Seconds()
 	return b
 }
@@ -211,10 +211,10 @@ func (b *Budget) hasAbsentDevices() bool {
 }
 
 // getRate returns the rate of the token bucket.
-func (b *Budget) getRate() float64 { return min(b.controller.rate, b.burst.rate) }
+func (b *Budget) getRate() float64 { return min(b.controller.rate, b.burst.getRate()) }
 
 func (b *Budget) getBucketSize() float64 {
-	return min(b.controller.rate*burstDuration.Seconds(), max(b.burst.rate*burstDuration.Seconds(), minBurstSize))
+	return min(b.controller.rate*burstDuration.Seconds(), max(b.burst.getRate()*burstDuration.Seconds(), minBurstSize))
 }
 
 func (b *Budget) refill(now clock.Time) {

@@ -17,31 +17,36 @@ const (
 	minBurstSize = 4000
 	// joinPacketCount covers a join into a small call.
 	joinPacketCount = 16
+	// arrivalRateDecay gives burstLimit.arrivalRate a half-life of 0.7 s, which covers the writes that follow an arrival.
+	arrivalRateDecay = 0.9
 )
 
-// burstLimit is the rate at which a sudden load starts. It follows the recent peak of the load. It is pure.
+// burstLimit is the rate at which a sudden load starts. It is pure.
 type burstLimit struct {
-	rate float64
+	// peakRate follows the recent peak of the load.
+	peakRate float64
+	// arrivalRate is added for resumes and joins, which have deadlines and their own pacing. It proves no capacity, so it ends with them.
+	arrivalRate float64
 	// joinCount is the admissions since the last measurement.
 	joinCount int
 }
 
-// observeJoin keeps the rate from slowing a storm of joins, which their admission paces.
+func (l *burstLimit) getRate() float64 { return l.peakRate + l.arrivalRate }
+
 func (l *burstLimit) observeJoin() {
 	l.joinCount++
-	l.rate = max(l.rate, float64(l.joinCount*joinPacketCount)/measurementInterval.Seconds())
+	l.arrivalRate = max(l.arrivalRate, float64(l.joinCount*joinPacketCount)/measurementInterval.Seconds())
 }
 
 func (l *burstLimit) observeMeasurement(measured measurement, deviceCount int) {
-	switch isLimiting := measured.isBucketHalfEmpty && measured.spentRate >= limitingShare*l.rate; {
+	switch isLimiting := measured.isBucketHalfEmpty && measured.spentRate >= limitingShare*l.getRate(); {
 	case !isLimiting:
-		l.rate *= carriedRateDecay
+		l.peakRate *= carriedRateDecay
 	case measured.lossShare > 0:
-		l.rate *= 1 - burstDecrease
+		l.peakRate *= 1 - burstDecrease
 	default:
-		l.rate *= 1 + burstGrowth
+		l.peakRate *= 1 + burstGrowth
 	}
-	l.joinCount = 0
-	// Returning devices have deadlines, and the controller paces them.
-	l.rate = max(l.rate, minBurstRate, burstRatePerDevice*float64(deviceCount), computeResumeRate(measured.resumeCount))
+	l.peakRate = max(l.peakRate, minBurstRate, burstRatePerDevice*float64(deviceCount))
+	l.arrivalRate, l.joinCount = max(l.arrivalRate*arrivalRateDecay, computeResumeRate(measured.resumeCount)), 0
 }

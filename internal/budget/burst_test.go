@@ -119,12 +119,12 @@ func TestHostWithoutALimitDelaysOnlyTheStartOfALargeLoad(t *testing.T) {
 // A large call's rotations repeat after about 9 s.
 func TestBurstRateKeepsARecentPeakAndForgetsAnOldOne(t *testing.T) {
 	const peakRate = 4 * minBurstRate
-	limit := burstLimit{rate: minBurstRate}
+	limit := burstLimit{peakRate: minBurstRate}
 	playDemand := func(demand float64, duration time.Duration) float64 {
 		for range duration / measurementInterval {
-			limit.observeMeasurement(measurement{spentRate: min(demand, limit.rate), isBucketHalfEmpty: demand > limit.rate}, 0)
+			limit.observeMeasurement(measurement{spentRate: min(demand, limit.getRate()), isBucketHalfEmpty: demand > limit.getRate()}, 0)
 		}
-		return limit.rate
+		return limit.getRate()
 	}
 	playDemand(peakRate, 6*time.Second)
 	if recentRate, oldRate := playDemand(0, 9*time.Second), playDemand(0, 2*time.Minute); recentRate < peakRate*3/4 || oldRate != minBurstRate {
@@ -148,4 +148,18 @@ func TestBurstRateSlowsNoStormOfJoins(t *testing.T) {
 			}
 		}
 	})
+}
+
+// After a restart of all nodes, the handshakes precede the rosters by 3 s or more, and all devices then need snapshots and keys at once.
+func TestResumesRaiseTheBurstRateOnlyForAMoment(t *testing.T) {
+	const resumeCount = 7000
+	limit := burstLimit{peakRate: minBurstRate}
+	limit.observeMeasurement(measurement{resumeCount: resumeCount}, 0)
+	raisedRate := limit.getRate()
+	for range 3 * time.Second / measurementInterval {
+		limit.observeMeasurement(measurement{}, 0)
+	}
+	if raisedRate < computeResumeRate(resumeCount) || limit.getRate() > 1.25*minBurstRate {
+		t.Errorf("the rate is %.0f with the resumes and %.0f after 3 s, expected at least %.0f and about %d", raisedRate, limit.getRate(), computeResumeRate(resumeCount), minBurstRate)
+	}
 }
