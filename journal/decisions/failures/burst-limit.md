@@ -22,12 +22,13 @@ It does not explain everything. In `city-cut`, seed 40102, a machine with 57% of
 **Invariant.** The rate of writes exceeds the host's recent peak only gradually, so that a limit shows before it is exceeded by a fifth.
 
 The token bucket takes the lesser of the controller's rate and a [burst rate](../../../internal/edge/README.md#the-packet-budget). The controller is unchanged. Waiting writes merge, so a lower rate also sends fewer packets in all.
-The least burst rate of 25,000 is below the 38,000 that the machine above carried without a loss, and above the 17,500 that a server of `join-storm` spent at most in a lagging local run. Resumes and admitted joins raise it, since they have deadlines and their own pacing.
+The least burst rate of 25,000 is below the 38,000 that the machine above carried without a loss, and above the 17,500 that a server of `join-storm` spent at most in a lagging local run. Resumes and admitted joins add to it while they last, since they have deadlines and their own pacing.
 
 | Not kept | Why |
 | --- | --- |
 | A send window: a cap of the rate by the delay of the fastest device's acknowledgements | Built. On separate machines it applied in 5 measurements of a run, because the interface drops from a short queue and some path was always prompt. Behind a local queue of 2 s it stopped nearly all writes, and spurious retransmissions still kept that queue for 15 s |
 | Growth of 5% whenever 70% of the rate is spent | Built. It kept 43% of headroom over each peak, so a cut began at 44,000 and reached 65,000, and the interface dropped 32,000 packets. That run had no violation |
+| Keeping the rate that resumes have needed, like a peak | Built. The host had never carried it, and the burst after a restart's rosters went out unpaced |
 | Reacting to the first loss at once | By the trace, 30,000 writes have left by then |
 | Remembering the rate of the last loss | It does nothing for the first burst, and a machine's limit varies by half with its host's load |
 | Pacing the resumes too | They would wait over 1 s on a host without a limit |
@@ -47,8 +48,9 @@ Each ran once on 40 machines, all but the first with the diagnostic logs. The ma
 | Also the burst rate, with growth from 70% | Halves, 40105 | **0** | It dropped 600 after the heal, and 32,000 after the cut. That machine was faster |
 | No window; rejoins shed by their age | `city-cut`, 40106 | **0** | The last rejoin came after 14.4 s. No follower retransmitted over 200 segments a second at the heal |
 | The same | `city-restarts`, 40107 | No result | The change of the key requests crashed the load generator |
+| That fixed; growth of 3% while the bucket empties | `city-restarts`, 40108 | **108,703** | Two followers' machines had 48 and 26% of their time stolen. On a healthy one, the handshakes had left the burst rate above 100,000, so the writes after the rosters lost two thirds, and its budget stayed low for 9 s. One pair lacked a key for 20 s more, which is not traced |
 
-**Cost.** In the fifth and sixth runs, the nodes that I read queued no write outside the faults' effects. `BenchmarkJoinRate` with one node, alternately on three cores and with the diagnostic logs, made 5,102, 4,507 and 5,212 joins a second before, and 4,476, 5,012 and 4,897 after.
+**Cost.** In the fifth and sixth runs, the nodes that I read queued no write outside the faults' effects. In the rolling restart of seed 40108, the burst rate delayed resumes by up to 0.4 s and other writes by up to 0.8 s, before the resumes' rate was added to it. `BenchmarkJoinRate` with one node, alternately on three cores and with the diagnostic logs, made 5,102, 4,507 and 5,212 joins a second before, and 4,476, 5,012 and 4,897 after.
 Two local runs of `join-storm` timed nothing, since their generators lagged by 24 s.
 
 ## What stays open
