@@ -1,7 +1,7 @@
 # The bugs that were known in release 0.4
 
-A model collected these 111 from the manual, the package READMEs and the journal. 25 are fixed, 54 are open with an expected-failure test, 30 are open without one,
-and 2 are [impossible to fix](../../docs/known-issues.md). A state links to the bug's file, its test, or its record. A bug that is partly fixed counts as open, unless it remains only beside release 0.4. Those without a test were not tried again.
+A model collected these 111 from the manual, the package READMEs and the journal. 29 are fixed, 61 are open with an expected-failure test, 18 are open without one,
+one is traced, and 2 are [impossible to fix](../../docs/known-issues.md). A state links to the bug's file, its test, or its record. A bug that is partly fixed counts as open, unless it remains only beside release 0.4. Those without a test were not tried again.
 Later finds are in the [areas](../README.md#bugs), and the open ones in the [README](../../README.md#known-issues).
 
 | ID | Bug | State | Note |
@@ -53,7 +53,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K45 | A restart just after a peer's drops a live member | [Fixed](recovery/unproven-members.md) | |
 | K46 | A stolen key before its retirement | [Open, with a test](../../test/known-issues/stolen-key-before-its-retirement) | Impossible before the report |
 | K47 | A malicious retirement revokes bans | [Open, with a test](../../test/known-issues/retirement-revokes-a-ban) | [What was tried](federation/open-powers-of-one-server.md) |
-| K48 | Withheld promotions delay a ban | [Fixed](federation/chain-of-promotions-delays-a-ban.md) | [Open](../../test/known-issues/hostile-server-delays-a-ban) while the receiver also lacks the chain's first promotion |
+| K48 | Withheld promotions delay a ban | [Open, with a test](../../test/known-issues/hostile-server-delays-a-ban) | [Fixed](federation/chain-of-promotions-delays-a-ban.md) once the receiver has the chain's first promotion |
 | K49 | A grant exhausts the stamps | [Fixed](moderation/grant-exhausts-the-stamps.md) | Not beside a server of release 0.4 |
 | K50 | Two servers split a room | [Open, with a test](../../test/known-issues/colluders-split-a-room) | |
 | K51 | Colluding servers make a room slow for good | [Open, with a test](../../test/known-issues/colluders-slow-a-room) | [What was tried](federation/open-powers-of-one-server.md) |
@@ -67,7 +67,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K59 | A hostile mirror interrupts a server with each lost record | [Fixed](recovery/mirror-releases-records-singly.md) | At most 11 interruptions in a day |
 | K60 | A thief fills the key archive | [Open, with a test](../../test/known-issues/thief-fills-the-key-archive) | [What was tried](federation/open-powers-of-one-server.md) |
 | K61 | A change of `user_claim` in the upgrade from 0.3 goes unnoticed | [Open, with a test](../../test/known-issues/claim-changes-in-an-upgrade) | [What was tried](federation/open-powers-of-one-server.md) |
-| K62 | A replayed mark delays a resume | [Fixed](overload/replayed-resume-mark.md) | [Open](../../test/known-issues/replayed-mark-delays-a-resume) for a replay of the latest mark that has the device's address or overtakes it |
+| K62 | A replayed mark delays a resume | [Open, with a test](../../test/known-issues/replayed-mark-delays-a-resume) | [Fixed](overload/replayed-resume-mark.md), except for a replay of the latest mark that has the device's address or overtakes it |
 | K63 | A local user fills the operator's socket | [Fixed](commands/local-user-blocks-commands.md) | |
 | K64 | LiveKit's cryptor plays replays, and its keys never expire | [Open, with a test](../../test/known-issues/native-cryptor-keeps-an-expired-key) | [Fixed](sdks/livekit-sfu-forges-frames.md) in browsers. Open with `NewLiveKitKeys`, whose cryptor is not in this repository |
 | K65 | An invite needs no level in room version 3 | [Open, with a test](../../test/known-issues/member-invites-in-version-3) | [Fixed](upgrades/faults-beside-release-0.3.md) for honest servers |
