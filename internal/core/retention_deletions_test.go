@@ -247,7 +247,7 @@ func TestFalseDeletionInAnEarlierStreamHidesNoMemberOfItsOrigin(t *testing.T) {
 	}
 }
 
-// Server b has its anchor beyond the first events, which it has kept, so a cannot adopt it.
+// Server b has its anchor beyond the first events, which it has kept, so a cannot adopt it at once.
 func TestRestoredServerConvergesWithAPeerThatHasDeletedItsLostEvents(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		f.setRetention(map[string]time.Duration{"b": shortPeriod})

@@ -131,6 +131,29 @@ func (s Set) RestrictOwnDeletion(claimed *Deletion) *Deletion {
 	return &restricted
 }
 
+// DeferAnchor follows the AddDeletion of a result of RestrictOwnDeletion, and takes the claimed anchor.
+func (p *Position) DeferAnchor(claimed Anchor) {
+	if claimed.Sequence > p.Complete {
+		p.deferredAnchor = &claimed
+	}
+}
+
+// adoptDeferredAnchor gives p the digest and the tip that an honest claimant has.
+func (p *Position) adoptDeferredAnchor() {
+	anchor := p.deferredAnchor
+	if anchor == nil || anchor.Sequence > p.Complete {
+		return
+	}
+	if p.deferredAnchor = nil; anchor.Sequence < p.Deletion.getAnchor().Sequence {
+		return
+	}
+	p.Deletion = &Deletion{Stream: p.Stream, Ranges: p.Deletion.GetRanges(), Anchor: *anchor}
+	p.Digest, p.Hashed, p.HasUnstoredAnchor = anchor.Digest, anchor.Sequence, true
+	if anchor.Sequence == p.Complete {
+		p.Tip, p.TipCreatedAtMs = anchor.Tip, anchor.TipCreatedAtMs
+	}
+}
+
 // skipDeleted advances Complete over deleted events.
 func (p *Position) skipDeleted() {
 	if skipped := p.Deletion.Skip(p.Complete); skipped > p.Complete {

@@ -48,6 +48,10 @@ type Position struct {
 	Deletion *Deletion
 	// checkpointDigest is the origin's digest at Applied, while that is beyond Complete, or nil.
 	checkpointDigest *Digest
+	// deferredAnchor is an anchor that RestrictOwnDeletion has withheld, until Complete reaches it. It is not stored.
+	deferredAnchor *Anchor
+	// HasUnstoredAnchor is set when Record adopts deferredAnchor. The owner then stores Deletion, and clears it.
+	HasUnstoredAnchor bool
 }
 
 // Record updates p for a received event whose sequence number is at most Applied+1. isNew says that the store
@@ -68,6 +72,7 @@ func (p *Position) Record(recorded *event.Event, isNew bool) {
 	}
 	p.Applied, p.Highest = max(p.Applied, sequence), max(p.Highest, sequence)
 	p.skipDeleted()
+	p.adoptDeferredAnchor()
 }
 
 // RecordOutOfOrder accounts for a new event that is stored without advancing the stream.

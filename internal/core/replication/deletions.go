@@ -105,6 +105,7 @@ func (m *Machine) HandleDeletions(sender *Origin, deletions []*stream.Deletion) 
 		sender.advanceAudit(deletion)
 		writer := m.EnsureOrigin(r, deletion.Stream.Origin)
 		isOwnLost := writer == r.Own && deletion.Stream.Incarnation != m.self.incarnation
+		claimedAnchor := deletion.Anchor
 		if isOwnLost {
 			deletion = writer.Streams.RestrictOwnDeletion(deletion)
 		}
@@ -118,6 +119,9 @@ func (m *Machine) HandleDeletions(sender *Origin, deletions []*stream.Deletion) 
 			position := writer.Streams.Ensure(deletion.Stream)
 			m.AddDeletion(writer, position, added, deletion.Anchor)
 			changes = append(changes, DeletionChange{position, added})
+		}
+		if position := writer.Streams.Find(deletion.Stream); isOwnLost && position != nil {
+			position.DeferAnchor(claimedAnchor)
 		}
 	}
 	if mayLackLeaves {

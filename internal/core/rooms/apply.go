@@ -165,6 +165,10 @@ func (r *Room) ApplyEvent(applied *event.Event, source graph.Source) bool {
 func (r *Room) storePosition(position *stream.Position) {
 	if position != nil {
 		r.table.GetWrites().PutPosition(r.Hash, position)
+		if position.HasUnstoredAnchor {
+			position.HasUnstoredAnchor = false
+			r.table.storeDeletion(r.ID, position, nil)
+		}
 	}
 	if r.table.Pipeline.IsLogRecordFull() {
 		r.table.ApplyWrites()

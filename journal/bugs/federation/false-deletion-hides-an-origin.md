@@ -12,9 +12,11 @@
 
 **Cause.** A server may have lost events of its own, so it adopts any peer's deletions in its earlier streams, and it checked nothing in them.
 
-**Fix.** It adopts an anchor only within what it then has, gives a stream without events a digest, and ignores claims beyond sequence number 2^48 or beyond 256 streams. The origin's digest already decides an audit, so any digest will do.
+**Fix.** It adopts an anchor only once it has reached it, gives a stream without events a digest, and ignores claims beyond sequence number 2^48 or beyond 256 streams. The origin's digest already decides an audit, so any digest will do.
 Requiring evidence of a disk loss was rejected by reasoning: a snapshot may leave none, and the lost part would then never be skipped.
 
-**Cost.** If a peer has deleted lost events and kept earlier ones, the restored server's digest differs, and each peer audits that stream once.
+**What went wrong.** My first fix dropped such an anchor. It also names the stream's last event, so after an honest restore the servers' heads differed in most runs of seed 0 of `TestServersWithDifferentPeriodsConvergeAndReviveNobody`, which `-short` skips.
+
+**Cost.** A withheld anchor is only in memory. After a restart in the middle of the fetch, the peers may audit that stream once, and its last event may differ if that one is deleted.
 
 **Tests.** `TestFalseDeletionInAnEarlierStreamHidesNoMemberOfItsOrigin`, `TestRestoredServerConvergesWithAPeerThatHasDeletedItsLostEvents`.
