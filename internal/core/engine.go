@@ -129,6 +129,10 @@ type Engine struct {
 	senders sync.Map
 	// isGraceOver is that of the last finalisation. Most resumes of a grace period find their memberships, and read no rows.
 	isGraceOver atomic.Bool
+	// isCommitting is set by Run.
+	isCommitting atomic.Bool
+	// replayWindow belongs to the caller of Replay.
+	replayWindow replayWindow
 
 	// The fields below, and everything reachable from them, belong to the event loop.
 	loop     *loopstate.State
@@ -257,6 +261,7 @@ func New(options Options) (*Engine, error) {
 // Run commits batches and runs the timers until ctx ends, the store fails or the event loop panics. The last two are
 // errors. It then fails every waiting request.
 func (e *Engine) Run(ctx context.Context) error {
+	e.isCommitting.Store(true)
 	tickContext, stopTicks := context.WithCancel(ctx)
 	var ticker sync.WaitGroup
 	ticker.Go(func() {

@@ -56,3 +56,4 @@
 - [A malicious mirror interrupted a server with each lost record](mirror-releases-records-singly.md)
 - [A disk error during the first load ended the process](failing-disk-ends-a-start.md)
 - [A lost suspension undid a saved reinstatement that was lost too](lost-suspension-undoes-a-reinstatement.md)
+- [The leader of several nodes held its whole restore in memory](restore-outruns-its-commits.md)
