@@ -64,6 +64,13 @@ func (s *server) describeLeases() *pb.LeaseUpdate {
 // findNewestLeases returns the leases from which this node continues as the leader, or nil. Its own replica is old or
 // missing if its edge had no link to the last leader, so it then asks the other nodes. replica is nil, or replaces the list in newest.
 func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, replica call.LeaseReplica, hasOwnReplica bool) {
+	ctx, closeStreams := context.WithCancel(ctx)
+	defer closeStreams()
+	return findNewestLeasesWith(ctx, s, edgelink.NewLeaseFetcher(ctx, s.getEdgeLinkOptions(), link.PurposeLeases))
+}
+
+// findNewestLeasesWith is findNewestLeases on the streams of fetcher.
+func findNewestLeasesWith(ctx context.Context, s *server, fetcher *edgelink.LeaseFetcher) (newest *pb.LeaseUpdate, replica call.LeaseReplica, hasOwnReplica bool) {
 	isRecent := func(leases *pb.LeaseUpdate) bool {
 		return leases != nil && s.Clock.Now().Sub(clock.Time(leases.AsOfUs)) <= limits.MaxHandoverAge
 	}
@@ -80,7 +87,7 @@ func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, 
 	addresses := s.selectOtherNodes(isVoting)
 	replicas, fetchCount := make(chan *pb.LeaseUpdate, len(addresses)), len(addresses)
 	for _, address := range addresses {
-		go func() { replicas <- s.fetchLeases(ctx, link.PurposeLeases, address, timeout) }()
+		go func() { replicas <- s.fetchLeases(ctx, fetcher, address, timeout) }()
 	}
 	for newest = own; fetchCount > 0 && !isRecent(newest); fetchCount-- {
 		if fetched := <-replicas; fetched.GetAsOfUs() > newest.GetAsOfUs() {
@@ -90,13 +97,13 @@ func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, 
 	return newest, nil, own != nil
 }
 
-// fetchLeases returns the replica that the node at address offers for purpose, or nil.
-func (s *server) fetchLeases(ctx context.Context, purpose link.Purpose, address string, timeout time.Duration) *pb.LeaseUpdate {
+// fetchLeases returns the replica that the node at address offers, or nil.
+func (s *server) fetchLeases(ctx context.Context, fetcher *edgelink.LeaseFetcher, address string, timeout time.Duration) *pb.LeaseUpdate {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	fetched, err := edgelink.FetchLeases(ctx, s.getEdgeLinkOptions(), purpose, address)
+	fetched, err := fetcher.FetchLeases(ctx, address)
 	if err != nil {
-		s.Logger.Debug("cannot fetch the leases of another node", "node", address, "purpose", purpose, "error", err)
+		s.Logger.Debug("cannot fetch the leases of another node", "node", address, "error", err)
 	}
 	return fetched
 }

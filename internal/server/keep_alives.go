@@ -49,9 +49,25 @@ func (s *server) exchangeKeepAlives(ctx context.Context) {
 	tasks.Go(func() {
 		edgelink.ServeLeases(ctx, s.getEdgeLinkOptions(), link.PurposeKeepAlives, s.describeKeepAlives)
 	})
-	tasks.Go(func() { reportLapses(ctx, s) })
+	keepAlives := edgelink.NewLeaseFetcher(ctx, s.getEdgeLinkOptions(), link.PurposeKeepAlives)
+	replicas := edgelink.NewLeaseFetcher(ctx, s.getEdgeLinkOptions(), link.PurposeLeases)
+	tasks.Go(func() { reportLapses(ctx, s, replicas) })
+	var runningFetches sync.Map
+	// mergeKeepAlives fails at once during an earlier call with the same arguments. Overlapping handshakes would slow a starved node further.
+	mergeKeepAlives := func(fetcher *edgelink.LeaseFetcher, address string) (isMerged bool) {
+		key := [2]any{fetcher, address}
+		if _, isRunning := runningFetches.LoadOrStore(key, true); isRunning {
+			return false
+		}
+		defer runningFetches.Delete(key)
+		fetched := s.fetchLeases(ctx, fetcher, address, keepAliveFetchTimeout)
+		s.edge.MergeKeepAlives(fetched)
+		return fetched != nil
+	}
 	for round := 0; s.Clock.Sleep(ctx, getFetchInterval(s.edge)) == nil; round++ {
 		if !s.needsKeepAlives() {
+			keepAlives.CloseIdleStreams()
+			replicas.CloseIdleStreams()
 			continue
 		}
 		// A node that does not answer this voter may answer the others, so one of them in turn is asked for all that it has.
@@ -60,11 +76,9 @@ func (s *server) exchangeKeepAlives(ctx context.Context) {
 		needsReplica.Store(len(voters) > 0 && !s.Config.Nodes.ServesOnlyDevices)
 		for _, address := range s.listOtherNodes() {
 			tasks.Go(func() {
-				fetched := s.fetchLeases(ctx, link.PurposeKeepAlives, address, keepAliveFetchTimeout)
-				if fetched == nil && needsReplica.Swap(false) {
-					fetched = s.fetchLeases(ctx, link.PurposeLeases, voters[round%len(voters)], keepAliveFetchTimeout)
+				if !mergeKeepAlives(keepAlives, address) && needsReplica.Swap(false) {
+					mergeKeepAlives(replicas, voters[round%len(voters)])
 				}
-				s.edge.MergeKeepAlives(fetched)
 			})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/rollcall/rollcall/internal/edgelink"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -17,15 +18,16 @@ import (
 // lapseReporter sends each server at most one report at a time.
 type lapseReporter struct {
 	*server
-	dialer *federation.Network
+	dialer   *federation.Network
+	replicas *edgelink.LeaseFetcher
 	// isReporting has the names of those servers. reportedCounts has, as an int, the memberships in each one's last applied report.
 	isReporting, reportedCounts sync.Map
 	reports                     sync.WaitGroup
 }
 
 // reportLapses runs until ctx ends.
-func reportLapses(ctx context.Context, s *server) {
-	reporter := &lapseReporter{server: s, dialer: s.newDialer()}
+func reportLapses(ctx context.Context, s *server, replicas *edgelink.LeaseFetcher) {
+	reporter := &lapseReporter{server: s, dialer: s.newDialer(), replicas: replicas}
 	defer reporter.reports.Wait()
 	for s.Clock.Sleep(ctx, getFetchInterval(s.edge)) == nil {
 		if !s.needsKeepAlives() {
@@ -41,7 +43,7 @@ func reportLapses(ctx context.Context, s *server) {
 // isInFailoverSeries reports whether a leader on this node would continue the leases, and none has lately. After an outage of the
 // server it would begin a grace period instead (P6). It merges the keep-alives that it fetches.
 func (r *lapseReporter) isInFailoverSeries(ctx context.Context) bool {
-	newest, _, _ := r.findNewestLeases(ctx)
+	newest, _, _ := findNewestLeasesWith(ctx, r.server, r.replicas)
 	r.edge.MergeKeepAlives(newest)
 	now := r.Clock.Now()
 	return newest != nil && now.Sub(clock.Time(newest.AsOfUs)) > limits.MaxHandoverAge && r.nodes.majority.getStartTime(now) != 0

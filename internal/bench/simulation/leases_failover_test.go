@@ -501,3 +501,25 @@ func TestLiveDeviceOfARestartedNodeStaysListedWhileNothingCommits(t *testing.T) 
 		}
 	})
 }
+
+// P8: a TLS handshake for each pair of nodes in each round starves a server of many nodes.
+func TestNodesWithoutALeaderReuseTheirConnections(t *testing.T) {
+	simulateDeviceNodes(t, func(f *nodeFixture) {
+		var dialCount atomic.Int64
+		counted := f.nodes[3]
+		counted.Crash()
+		counted.wrapConnection = func(dialed net.Conn) net.Conn { dialCount.Add(1); return dialed }
+		f.requireNoError(counted.Start())
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(f.devices...))
+		time.Sleep(limits.ConvergenceTimeout)
+		for index, voter := range f.nodes[:3] {
+			f.Network.Cut(voter.Name, f.nodes[(index+1)%3].Name)
+		}
+		time.Sleep(2 * limits.MaxHandoverAge)
+		dialCount.Store(0)
+		time.Sleep(limits.MaxSilence - 2*limits.MaxHandoverAge)
+		if count := dialCount.Load(); count > int64(2*len(f.nodes)) {
+			f.Errorf("a node without a leader opened %d connections, expected at most two for each of the %d nodes", count, len(f.nodes))
+		}
+	})
+}

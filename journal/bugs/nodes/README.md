@@ -71,3 +71,4 @@
 - [A node that started empty during an outage of the OIDC provider accepted no device](replaced-node-lacks-oidc-keys.md)
 - [A leader without an uplink kept leading, and its server could dial nobody](leader-without-uplink.md)
 - [After a failover that followed a start, a stream had an unresumed member as absent](failover-after-a-start-omits-a-member.md)
+- [Nodes without a leader starved each other with TLS handshakes](keep-alive-exchange-starves-nodes.md)

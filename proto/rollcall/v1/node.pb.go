@@ -896,8 +896,12 @@ type EdgeLinkMessage struct {
 	LoadPercent uint32 `protobuf:"varint,31,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
 	// In each of the leader's messages, except in release 0.4: the requests of this stream that its event loop has handled.
 	HandledRequestCount *uint64 `protobuf:"varint,210,opt,name=handled_request_count,json=handledRequestCount,proto3,oneof" json:"handled_request_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// On a stream for leases or keep-alives: the dialer asks for one more CoreBatch.
+	RequestsLeases bool `protobuf:"varint,520,opt,name=requests_leases,json=requestsLeases,proto3" json:"requests_leases,omitempty"`
+	// In such a CoreBatch's message, except in release 0.4, which answers only the first message: requests_leases is answered.
+	AcceptsLeaseRequests bool `protobuf:"varint,521,opt,name=accepts_lease_requests,json=acceptsLeaseRequests,proto3" json:"accepts_lease_requests,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *EdgeLinkMessage) Reset() {
@@ -997,6 +1001,20 @@ func (x *EdgeLinkMessage) GetHandledRequestCount() uint64 {
 		return *x.HandledRequestCount
 	}
 	return 0
+}
+
+func (x *EdgeLinkMessage) GetRequestsLeases() bool {
+	if x != nil {
+		return x.RequestsLeases
+	}
+	return false
+}
+
+func (x *EdgeLinkMessage) GetAcceptsLeaseRequests() bool {
+	if x != nil {
+		return x.AcceptsLeaseRequests
+	}
+	return false
 }
 
 type isEdgeLinkMessage_Body interface {
@@ -1393,7 +1411,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vOrphanedRun\x12(\n" +
 	"\x03run\x18\x01 \x01(\v2\x16.rollcall.v1.MirrorRunR\x03run\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12!\n" +
-	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\xd9\x03\n" +
+	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\xba\x04\n" +
 	"\x0fEdgeLinkMessage\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x127\n" +
 	"\n" +
@@ -1404,7 +1422,9 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\aedge_id\x18\x06 \x01(\x06R\x06edgeId\x12A\n" +
 	"\x0eroster_digests\x18\a \x01(\v2\x1a.rollcall.v1.RosterDigestsR\rrosterDigests\x12!\n" +
 	"\fload_percent\x18\x1f \x01(\rR\vloadPercent\x128\n" +
-	"\x15handled_request_count\x18\xd2\x01 \x01(\x04H\x01R\x13handledRequestCount\x88\x01\x01B\x06\n" +
+	"\x15handled_request_count\x18\xd2\x01 \x01(\x04H\x01R\x13handledRequestCount\x88\x01\x01\x12(\n" +
+	"\x0frequests_leases\x18\x88\x04 \x01(\bR\x0erequestsLeases\x125\n" +
+	"\x16accepts_lease_requests\x18\x89\x04 \x01(\bR\x14acceptsLeaseRequestsB\x06\n" +
 	"\x04bodyB\x18\n" +
 	"\x16_handled_request_countJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06R\x04keys\"\xe8\x01\n" +
 	"\x11DeviceNodeMessage\x12;\n" +
