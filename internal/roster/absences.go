@@ -41,9 +41,10 @@ type Absences struct {
 	ByPrefix map[uint64]Absence
 	// IsHeld stops the confirmation of the whole origin, instead of that of each unresumed entry.
 	IsHeld bool
-	// Audience and Unlisted are local, and are not encoded. Unlisted has the prefixes that the API omits despite AudienceAll.
-	Audience Audience
-	Unlisted map[uint64]bool
+	// The fields below are local, and are not encoded. Unlisted has the prefixes that the API omits despite AudienceAll, and Hidden
+	// those that have AudienceNone whatever Audience is.
+	Audience         Audience
+	Unlisted, Hidden map[uint64]bool
 }
 
 // DecodeAbsences accepts nil. It ignores prefixes beyond the number of entries that an origin can have.
@@ -77,6 +78,13 @@ func (a *Absences) Encode() *pb.Absences {
 	return encoded
 }
 
+func (a *Absences) getAudience(entry *Entry) Audience {
+	if a.Hidden[entry.ID.GetPrefix()] {
+		return AudienceNone
+	}
+	return a.Audience
+}
+
 // GetAbsences returns the last value of SetAbsences.
 func (o *Origin) GetAbsences() *Absences { return o.absences }
 
@@ -85,7 +93,7 @@ func (o *Origin) SetAbsences(absences *Absences) bool {
 	previous := o.absences
 	if previous == absences || (previous != nil && absences != nil &&
 		previous.IsHeld == absences.IsHeld && previous.Audience == absences.Audience &&
-		maps.Equal(previous.ByPrefix, absences.ByPrefix) && maps.Equal(previous.Unlisted, absences.Unlisted)) {
+		maps.Equal(previous.ByPrefix, absences.ByPrefix) && maps.Equal(previous.Unlisted, absences.Unlisted) && maps.Equal(previous.Hidden, absences.Hidden)) {
 		return false
 	}
 	o.Detach()
@@ -159,7 +167,7 @@ func (o *Origin) applyAbsences(previousRenewalAt clock.Time) {
 			entry.isUnconfirmed, entry.isUnlisted = isUnconfirmed, isUnlisted
 			entry.markUpdated()
 		}
-		if absence != Present && o.absences.Audience == AudienceNone {
+		if absence != Present && o.absences.getAudience(entry) == AudienceNone {
 			o.hide(entry, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
 		}
 	}

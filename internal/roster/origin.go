@@ -212,7 +212,7 @@ func (o *Origin) Follow(now clock.Time) bool {
 	}
 	o.cover()
 	o.admit(func(entry *Entry) bool {
-		return (!o.IsAbsent(entry) || o.absences.Audience > AudienceNone) && (!o.KeepsExclusions || !entry.WasExcluded())
+		return (!o.IsAbsent(entry) || o.absences.getAudience(entry) > AudienceNone) && (!o.KeepsExclusions || !entry.WasExcluded())
 	})
 	return true
 }

@@ -155,6 +155,27 @@ func TestEachOfSeveralPausesBeginsAGracePeriod(t *testing.T) {
 	})
 }
 
+// P2, P6: the server runs for too little time to end a membership.
+func TestSeriesOfPausesHidesASilentMemberFromTheDevicesOfItsServer(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		a, b, silent := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverA, "silent")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, silent))
+		silent.disconnect()
+		for silentAt := time.Now(); time.Since(silentAt) < 58*time.Second; time.Sleep(200 * time.Millisecond) {
+			f.pauseServer(serverA, 1800*time.Millisecond)
+		}
+		if actual := a.listRoster(); slices.Contains(actual, "silent") {
+			f.Errorf("58 s after the last keep-alive of silent, the roster of a is %v", actual)
+		}
+		f.Network.HealAll()
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, silent))
+		f.requireSameMembership(a, b, silent)
+		if count := b.countChanges(client.MemberRemoved, "a"); count != 0 {
+			f.Errorf("b removed the live device %d times, expected 0", count)
+		}
+	})
+}
+
 func TestNewJoinsDoNotExtendTheGracePeriodOfAReadyServer(t *testing.T) {
 	simulateRoom(t, 2, func(f *fixture) {
 		b := f.join(serverB, "b")

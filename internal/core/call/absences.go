@@ -17,7 +17,8 @@ import (
 
 // roomAbsences has the absent memberships of one room.
 type roomAbsences struct {
-	members map[*membership]struct{}
+	// members has the time at which each became absent.
+	members map[*membership]clock.Time
 	// statedAt is when the room's own origin last got new roster.Absences.
 	statedAt clock.Time
 }
@@ -32,9 +33,9 @@ func (m *Machine) FireLeases() {
 			continue
 		}
 		if m.absences[due.room] == nil {
-			m.absences[due.room] = &roomAbsences{members: make(map[*membership]struct{})}
+			m.absences[due.room] = &roomAbsences{members: make(map[*membership]clock.Time)}
 		}
-		m.absences[due.room].members[due] = struct{}{}
+		m.absences[due.room].members[due] = m.now
 		m.markDirty(due.room)
 	}
 	if !m.hasFiredLeases {
@@ -155,6 +156,12 @@ func (member *membership) isUnlisted(audience roster.Audience) bool {
 	return audience == roster.AudienceAll && member.isUnresumed && member.room.state.IsOmittedByPeers(member.entry.ID)
 }
 
+// isHidden reports whether even this server's devices omit a member that has been absent since absentAt. They keep it for one grace
+// period, and not for each of a series of stalls (P2). Its membership remains (P6).
+func (member *membership) isHidden(absentAt, now clock.Time) bool {
+	return !member.isUnresumed && now.Sub(member.keepAliveAt) >= limits.LeaseDelay+limits.EntryTTL && now.Sub(absentAt) >= limits.GracePeriod
+}
+
 // hasNewAbsences reports whether the announced absences of r must be replaced. A new absence is announced at once,
 // and so is the end of the last one. Other returns are announced once a second, so that they cost the devices of a
 // large call few roster changes.
@@ -164,9 +171,9 @@ func (m *Machine) hasNewAbsences(r *Room) bool {
 	if stated == nil || len(absences.members) == 0 || stated.Audience != audience || stated.IsHeld != isHeld {
 		return true
 	}
-	for member := range absences.members {
+	for member, absentAt := range absences.members {
 		prefix := member.entry.ID.GetPrefix()
-		if stated.ByPrefix[prefix] != member.getAbsence() || stated.Unlisted[prefix] != member.isUnlisted(audience) {
+		if stated.ByPrefix[prefix] != member.getAbsence() || stated.Unlisted[prefix] != member.isUnlisted(audience) || stated.Hidden[prefix] != member.isHidden(absentAt, m.now) {
 			return true
 		}
 	}
@@ -189,10 +196,13 @@ func (m *Machine) replaceAbsences(r *Room) {
 	var stated *roster.Absences
 	if absences := m.absences[r]; len(absences.members) > 0 {
 		absences.statedAt = m.now
-		stated = &roster.Absences{ByPrefix: make(map[uint64]roster.Absence, len(absences.members)), Unlisted: make(map[uint64]bool)}
+		stated = &roster.Absences{ByPrefix: make(map[uint64]roster.Absence, len(absences.members)), Unlisted: make(map[uint64]bool), Hidden: make(map[uint64]bool)}
 		stated.IsHeld, stated.Audience = m.getAbsencePolicy(r)
-		for member := range absences.members {
+		for member, absentAt := range absences.members {
 			stated.ByPrefix[member.entry.ID.GetPrefix()] = member.getAbsence()
+			if member.isHidden(absentAt, m.now) {
+				stated.Hidden[member.entry.ID.GetPrefix()] = true
+			}
 			if member.isUnlisted(stated.Audience) {
 				stated.Unlisted[member.entry.ID.GetPrefix()] = true
 			}

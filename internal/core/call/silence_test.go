@@ -25,12 +25,12 @@ func TestUsedGraceIsStoredExceptInAStormOfResumes(t *testing.T) {
 	} {
 		s := newTranscript(t, 10)
 		s.recovery = restartedRecovery{s}
-		s.absences[s.room] = &roomAbsences{members: map[*membership]struct{}{}}
+		s.absences[s.room] = &roomAbsences{members: map[*membership]clock.Time{}}
 		newMember := func() *membership {
 			return &membership{room: s.room, isUnresumed: true, entry: &roster.Entry{}}
 		}
 		for range test.absentCount {
-			s.absences[s.room].members[newMember()] = struct{}{}
+			s.absences[s.room].members[newMember()] = s.now
 		}
 		for range test.resumeCount {
 			resumed := newMember()

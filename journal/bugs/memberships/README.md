@@ -53,3 +53,4 @@
 - [A crash loop with a storm of resumes in each run kept silent devices](storms-keep-a-silent-device.md)
 - [Servers disagreed on the members of a peer that renewed only its other rooms](renewals-omit-a-loading-room.md)
 - [After a disk loss, a server listed a leaver whose home server had lost the leave too](wiped-peer-lists-a-lost-leaver.md)
+- [A series of pauses kept a silent member on the devices of its server](pauses-keep-a-silent-member-on-devices.md)
