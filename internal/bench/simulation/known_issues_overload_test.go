@@ -4,11 +4,13 @@ package simulation
 
 import (
 	"flag"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 var omitsTrigger = flag.Bool("omit-trigger", false, "leave out the trigger of each known issue that supports it, whose test must then pass")
@@ -55,5 +57,32 @@ func TestCrashLoopAtTheRedialIntervalEndsNoMembership(t *testing.T) {
 		for _, pair := range pairs {
 			f.requireSameMembership(pair...)
 		}
+	})
+}
+
+// P4: 1,000 guests repeat a request on new connections, and the moderator has no connection and no device at its address.
+func TestBanPassesTheConnectionsOfGuests(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		f.limitPacketBudget(200)
+		f.join(serverA, "target")
+		guests, endsAt := f.Network.GetHost(joinersHostName), time.Now().Add(time.Minute)
+		for range 1000 {
+			go func() {
+				for ; !*omitsTrigger && time.Now().Before(endsAt); time.Sleep(time.Second) {
+					if socket, err := guests.Dial(f.Context(), "tcp", f.Servers[serverA].identity.DeviceAddress); err == nil {
+						_, _ = io.WriteString(socket, "POST /rollcall.v1.GuestService/RedeemGuestLink HTTP/1.1\r\nHost: localhost\r\n\r\n") // The read fails too.
+						_, _ = socket.Read(make([]byte, 1))
+						socket.Close()
+					}
+				}
+			}()
+		}
+		time.Sleep(20 * time.Second)
+		moderator, startedAt := f.newPlainServices(serverA, f.issueToken(serverA, creatorName)), time.Now()
+		_, err := moderator.Rooms.BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "target")})
+		if duration := time.Since(startedAt); err != nil || duration > 5*time.Second {
+			f.Errorf("among the guests, the ban took %v and returned the error %v", duration, err)
+		}
+		time.Sleep(time.Until(endsAt) + 10*time.Second)
 	})
 }
