@@ -77,7 +77,7 @@ func (d *Device) checkSilentMembers(now time.Duration) {
 
 // checkSilentMember gives the device one allowance for m in all, however often it attaches. It needs d.mutex.
 func (d *Device) checkSilentMember(m *membership, held interval) {
-	held.start = max(held.start, d.roster.changedAt[m.index])
+	held.start = max(held.start, d.roster.changedAt[m.index], m.requestedAt) // A punctual addition has no date.
 	found := d.call.timeline.findSilentPresence(m, d.home, d.roster.servedAt, held)
 	if found.rule == "" {
 		return

@@ -29,3 +29,16 @@ func TestMemberThatReturnedAfterACutWasNotKeptThroughIt(t *testing.T) {
 		expectRules(t, h.finish())
 	}
 }
+
+// The device's allowance began during the cut, and the member joined after the heal.
+func TestMemberThatJoinedAfterACutWasNotKeptThroughIt(t *testing.T) {
+	h := newHistory(t, newFault(Partition, 20, 110, 2))
+	h.advanceTo(111)
+	dave := h.connect("dave", 2)
+	dave.id = MembershipID{4}
+	dave.RecordJoinRequest(h.now, dave.id, false)
+	h.alice.checkSilentMember(h.findMembership(dave.id), interval{toDuration(100), toDuration(111)})
+	if len(h.alice.roster.overdueTimes) > 0 {
+		t.Errorf("the overdue times are %v, expected none", h.alice.roster.overdueTimes)
+	}
+}

@@ -7,4 +7,6 @@ which had the members again. The test gives the same violation at the same offse
 
 **Fix.** Every check advances the mark. The settled time stays with the other rules of P2, which have no allowance.
 
-**Test.** `TestMemberThatReturnedAfterACutWasNotKeptThroughIt`.
+Seed 1200132 of `TestMultiDiskSchedules` later had the same violation for a member that joined 8 s after the judged time began. That time now begins no earlier than the member's request.
+
+**Tests.** `TestMemberThatReturnedAfterACutWasNotKeptThroughIt` and `TestMemberThatJoinedAfterACutWasNotKeptThroughIt`.
