@@ -114,7 +114,7 @@ func (n *Network) searchRelays(now clock.Time) {
 		if needsAllServers {
 			p.interestUntil = now.Add(relayQueryLifetime)
 		}
-		if s := p.getOpenSession(); s != nil && (hasChanged || now.Sub(p.lastQueryAt) >= relayQueryInterval) && s.getState(now).newest.relayName == "" {
+		if s := p.getOpenSession(); s != nil && (hasChanged || now.Sub(p.lastQueryAt) >= relayQueryInterval) && p.choice.hasDirectPath(s.getState(now), now) {
 			p.lastQueryAt = now
 			if len(slowTargets) > 0 {
 				s.requestProbe(now)
@@ -169,7 +169,7 @@ func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) erro
 		}
 		offer := target.search.offers[sender.name]
 		offer.expiresAt = now.Add(relayQueryLifetime)
-		offer.roundTrip = sender.session.getState(now).offeredRoundTrip + time.Duration(received.RoundTripUs)*time.Microsecond
+		offer.roundTrip = sender.session.getState(now).getHopRoundTrip() + time.Duration(received.RoundTripUs)*time.Microsecond
 		target.search.offers[sender.name] = offer
 	}
 	return nil
@@ -193,10 +193,10 @@ func (n *Network) answerRelayQueries(source *peer, now clock.Time) {
 			// source accepts offers from relayQueryInterval after its start, and takes one as evidence that target has run since.
 			maxSilence = relayQueryInterval
 		}
-		if state.newest.relayName != "" || state.silence > maxSilence {
+		if !target.choice.hasDirectPath(state, now) || state.silence > maxSilence {
 			return false
 		}
-		offers = append(offers, &pb.LinkRelayOffer{ServerName: target.name, RoundTripUs: uint32(state.offeredRoundTrip.Microseconds())})
+		offers = append(offers, &pb.LinkRelayOffer{ServerName: target.name, RoundTripUs: uint32(state.getHopRoundTrip().Microseconds())})
 		return true
 	})
 	var refusals []string

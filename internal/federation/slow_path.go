@@ -99,6 +99,21 @@ func (c *pathChoice) shouldLeaveRelay(state sessionState, candidate *connection,
 		candidate.roundTrip < max(promptRoundTrip, state.peakRoundTrip) && c.hasHeld(c.holdDuration, now)
 }
 
+// hasDirectPath reports whether the peer, whose link is in state, can be half of a relayed path. That has a connection of its own, so
+// a direct path that answers its dials suffices, even if the link keeps its relay (P5).
+func (c *pathChoice) hasDirectPath(state sessionState, now clock.Time) bool {
+	return state.newest.relayName == "" || c.nextDirectDialAt != 0 && now < c.nextDirectDialAt.Add(alternativeDialInterval)
+}
+
+// getHopRoundTrip returns the round trip of the direct path as half of a relayed one. One that the link avoids counts as slow,
+// so it replaces no working path.
+func (state sessionState) getHopRoundTrip() time.Duration {
+	if state.newest.relayName != "" {
+		return max(state.offeredRoundTrip, slowRoundTrip)
+	}
+	return state.offeredRoundTrip
+}
+
 // updateSlowness reports whether this server seeks a faster path to p. It then keeps the link's round trip current.
 func (n *Network) updateSlowness(p *peer, now clock.Time) bool {
 	s, choice := p.getOpenSession(), &p.choice

@@ -34,3 +34,4 @@
 - [A malicious server filled another's memory and log with notices](invented-rings.md)
 - [A false deletion removed a restarted server's members from every other roster](false-deletion-hides-an-origin.md)
 - [What a malicious server can still do, and why](open-powers-of-one-server.md) (open)
+- [A link that had left a slow path kept two other servers from finding their relay](held-link-hides-a-relay.md)

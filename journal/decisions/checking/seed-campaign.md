@@ -174,3 +174,19 @@ The bound of 6 s on the injected delays lightened that seed's workload, so it is
 | --- | --- |
 | One pass over the events instead of two | The second reads a cache, so it would halve only the injected delay |
 | Serve the stored entries during the load | Without the graph no ban of the outage can be authorised, so the roster could list a banned member (P3) |
+
+## Seeds from 1100000
+
+| Code | Schedules | Seeds of each | Failures |
+| --- | --- | --- | --- |
+| Before the three fixes of rosters | Random, multi-disk, snapshot, crash loop, short pause, low threshold, slow and overloaded machine | 45 from 1100000 | Low thresholds 1100037, with `member_missing` like seed 8; not traced |
+| 7109c57b | Multi-disk, snapshot | 477 from 1200000 | The six below, which fail before those fixes too |
+
+| Seed | Violation | Cause |
+| --- | --- | --- |
+| Multi-disk 1200407 | `key_missing` | [Fixed](../../bugs/federation/held-link-hides-a-relay.md) |
+| Multi-disk 1200132 | `cut_off_member_kept` | [Fixed in the checker](../../bugs/tests/checker-backdates-a-returned-member.md) |
+| Snapshot 1200023, 1200260, 1200447 | `member_returned`, and in the last `key_used_after_ban` | By their timelines, a server banned a user during a cut, and [lost the only copy](../../../test/known-issues/short-outage-loses-a-removal) of that unsaved ban. It listed the member for 0.1 s, until the ban was repeated |
+| Snapshot 1200139 | `member_returned` | A hang-up during a cut was [lost with its only disk](../../../test/known-issues/snapshot-revives-a-membership), and its server listed the member for 1.7 s |
+
+So about 1 snapshot seed in 120 fails. In each, no surviving disk has the event, and the checker excuses no return.
