@@ -190,3 +190,12 @@ The bound of 6 s on the injected delays lightened that seed's workload, so it is
 | Snapshot 1200139 | `member_returned` | A hang-up during a cut was [lost with its only disk](../../../test/known-issues/snapshot-revives-a-membership), and its server listed the member for 1.7 s |
 
 So about 1 snapshot seed in 120 fails. In each, no surviving disk has the event, and the checker excuses no return.
+
+Two campaigns of all 41 schedules had five failures in their first 3,668 runs, from the seeds 4100000 and 4200000.
+
+| Seed | Violation | Cause |
+| --- | --- | --- |
+| Overlapping 4100048, town hall nodes 4100054 | `blocked_device_removed` | The rule of [K75](../../../test/known-issues/blocked-device-loses-its-node). Not read |
+| Overloaded 4100068 | `member_missing`, `key_missing` | Not read |
+| Multi-disk 4200013 | `roster_unavailable` for 11.2 s, and `wrongful_expiry` | By its timeline, a wiped server [restored over a thin link](../../../test/known-issues/restore-on-a-thin-link) of 64 kbit/s. Its first response lacked two members for 1.2 s. It fails before the fixes too |
+| Coincident 4200008 | `wrongful_leave`, `wrongful_expiry` | **Not traced,** and 4 repetitions passed. The leader and a follower died 42 ms after a join, and the device stopped 0.7 s later. Its lease fired 9.6 s after that join, instead of 20 s |
