@@ -45,3 +45,4 @@
 | [typescript-checker](typescript-checker.md) | The promise checker of the TypeScript SDK, transcripts for both SDKs, and a WebRTC test on a starved core |
 | [clients-behind-proxies](clients-behind-proxies.md) | Both SDKs, the call page and LiveKit behind nginx and HAProxy, and beside release 0.4 |
 | [overload-and-many-nodes](overload-and-many-nodes.md) | A test of overload, starvation, long histories and 32 nodes, on real processes |
+| [rights-campaign](rights-campaign.md) | Random runs on real processes, planted faults and costs of the five invariants of rights |
