@@ -37,7 +37,7 @@ The least burst rate of 25,000 is below the 38,000 that the machine above carrie
 
 ## Runs
 
-Each ran once on 40 machines, all but the first with the diagnostic logs. The machines and their stolen time differ between runs, so the counts of violations alone prove little.
+Each ran once on 40 machines, most with the diagnostic logs. The machines and their stolen time differ between runs, so the counts of violations alone prove little.
 
 | Build | Scenario, seed | Violations | Observed |
 | --- | --- | --- | --- |
@@ -49,6 +49,7 @@ Each ran once on 40 machines, all but the first with the diagnostic logs. The ma
 | No window; rejoins shed by their age | `city-cut`, 40106 | **0** | The last rejoin came after 14.4 s. No follower retransmitted over 200 segments a second at the heal |
 | The same | `city-restarts`, 40107 | No result | The change of the key requests crashed the load generator |
 | That fixed; growth of 3% while the bucket empties | `city-restarts`, 40108 | **108,703** | Two followers' machines had 48 and 26% of their time stolen. On a healthy one, the handshakes had left the burst rate above 100,000, so the writes after the rosters lost two thirds, and its budget stayed low for 9 s. One pair lacked a key for 20 s more, which is not traced |
+| The rate of resumes ends with them | `city-restarts`, 40109 | **0** | The followers had at most 5% of their time stolen. Half of the devices had resumed after 5.2 s, and the last after 7.5 s |
 
 **Cost.** In the fifth and sixth runs, the nodes that I read queued no write outside the faults' effects. In the rolling restart of seed 40108, the burst rate delayed resumes by up to 0.4 s and other writes by up to 0.8 s, before the resumes' rate was added to it. `BenchmarkJoinRate` with one node, alternately on three cores and with the diagnostic logs, made 5,102, 4,507 and 5,212 joins a second before, and 4,476, 5,012 and 4,897 after.
 Two local runs of `join-storm` timed nothing, since their generators lagged by 24 s.
