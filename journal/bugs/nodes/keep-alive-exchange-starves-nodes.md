@@ -9,7 +9,7 @@ leader handed over. Confirmations stopped for up to 31 s, senders were muted, an
 For 32 nodes that is up to 2,400 handshakes a second. The starvation kept the nodes from their leader, and so kept the exchange running.
 
 **Fix.** `edgelink.LeaseFetcher` keeps a stream for the next fetch, and the exchange runs one fetch at a time for each node. A node whose fetch is still running counts as failed, so a voter is asked instead.
-After the same pause the leader stayed, no frame failed, and the slowest join took 7.9 s, in one run. The first handshakes still saturated both cores for 6 s.
+After the same pause the leader stayed, no frame failed, and the slowest join took 7.9 and 8.4 s in two runs. The first handshakes still saturated both cores for 6 s.
 
 A node of release 0.4 answers once on each connection, and so still costs a handshake in each round.
 
