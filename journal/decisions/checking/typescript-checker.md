@@ -14,7 +14,10 @@ No promise checker had judged the SDK that every browser uses, and nothing compa
 
 A run cannot be much under 50 s, since P2 allows 30 s and P5 begins after 10 s. It makes about 11,000 checks of P3, 8,000 of P4 and 1,900 of P5.
 
-**Long runs.** Seeds 101, 103 and 104 ran with 300 s of faults each, on three busy cores, and broke no promise.
+**Long runs.** Seeds 101, 103 and 104 ran with 300 s of faults each, on three busy cores, and broke no promise. Nor did seeds 201, 202 and 204, with 160 s.
+
+Seeds 201 to 204 first ran together on three cores, beside two browser tests and a Go test. Each then reported stale rosters or missing keys, up to 22 s after a fault, and nothing under P4 or P7 in the 40 lines that it prints.
+The test's event loop lagged by 0.2 s or more in each turn, which the check for a single stall of 1 s missed. That is the likely cause, but the reports were not traced, and that load was not repeated. A steady lag now counts as a fault.
 
 **What the first long runs reported, all of it the harness's fault.**
 

@@ -51,27 +51,15 @@ test("the checker catches a sender whose clock stops", () => {
 });
 
 const listedIds = record.memberships.map(({ id }) => [id, 255] as const);
-const crashedId = record.memberships.find(({ device }) => device.name === "crashed")?.id ?? "";
+const listEveryone = () => ({
+  rosterSamples: record.rosterSamples.map((sample) => ({ ...sample, versionsById: new Map(listedIds) })),
+});
+const finalReasons: unknown[] = [LeaveReason.HANG_UP, LeaveReason.LEASE_EXPIRED];
 
 /** Each replaces parts of the record with what a faulty SDK would have produced. */
 const corruptions: [rule: Rule, name: string, getChanges: () => Partial<RunRecord>][] = [
-  [
-    "P2",
-    "a roster that keeps a silent device",
-    () => ({
-      rosterSamples: record.rosterSamples.map((sample) => ({
-        ...sample,
-        versionsById: new Map([...sample.versionsById, [crashedId, 0]]),
-      })),
-    }),
-  ],
-  [
-    "P3",
-    "a roster that keeps leavers",
-    () => ({
-      rosterSamples: record.rosterSamples.map((sample) => ({ ...sample, versionsById: new Map(listedIds) })),
-    }),
-  ],
+  ["P2", "a roster that keeps silent devices", listEveryone],
+  ["P3", "a roster that keeps leavers", listEveryone],
   [
     "P3",
     "an empty roster",
@@ -84,7 +72,7 @@ const corruptions: [rule: Rule, name: string, getChanges: () => Partial<RunRecor
     "the return of a leaver",
     () => ({
       rosterEvents: record.rosterEvents.flatMap((event) =>
-        event.reason === LeaveReason.HANG_UP ? [event, { ...event, reason: undefined }] : event,
+        finalReasons.includes(event.reason) ? [event, { ...event, reason: undefined }] : event,
       ),
     }),
   ],

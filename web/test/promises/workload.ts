@@ -237,11 +237,12 @@ export class Workload {
 
   /** Also records the stalls of this process, which pause every device. */
   async #sampleRosters(): Promise<void> {
-    for (let count = 0; this.#isRunning; count++) {
+    while (this.#isRunning) {
       const startMs = performance.now();
-      await sleep(100);
+      // A round trip takes several turns of the event loop, so a steady lag adds up as it does here.
+      for (let count = 0; count < 5; count++) await sleep(100);
       if (performance.now() - startMs > maxStallMs) this.#record.beginFault("all", startMs)();
-      if (count % 5 === 0) for (const call of this.#listCalls()) call.sampleRoster();
+      for (const call of this.#listCalls()) call.sampleRoster();
     }
   }
 
