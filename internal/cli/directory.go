@@ -41,12 +41,16 @@ type authorityFlags struct {
 // directoryEdit returns the successor of current.
 type directoryEdit func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error)
 
-func (f authorityFlags) editDirectory(console *Console, edit directoryEdit) error {
+func (f authorityFlags) editDirectory(ctx context.Context, console *Console, edit directoryEdit) error {
 	authority, err := readAuthorityKey(f.AuthorityKey)
 	if err != nil {
 		return err
 	}
-	defer atomicfile.LockForEdit(f.File)()
+	unlock, err := atomicfile.LockForEdit(ctx, f.File)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	current, err := directory.ReadFile(f.File, authority.Public().(ed25519.PublicKey))
 	if err != nil {
 		return err
@@ -139,8 +143,8 @@ type directoryAddCommand struct {
 	Key     publicKeyArgument `arg:"" help:"Its public key, from 'rollcall init' or 'rollcall key show'."`
 }
 
-func (c *directoryAddCommand) Run(console *Console) error {
-	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+func (c *directoryAddCommand) Run(ctx context.Context, console *Console) error {
+	return c.editDirectory(ctx, console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
 		return current.AddServer(authority, directory.Server{Name: c.Name, Address: c.Address, CurrentKey: c.Key.key})
 	})
 }
@@ -151,8 +155,8 @@ type directorySetAddressCommand struct {
 	OtherAddresses []string `arg:"" optional:"" help:"Those of the server's other nodes."`
 }
 
-func (c *directorySetAddressCommand) Run(console *Console) error {
-	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+func (c *directorySetAddressCommand) Run(ctx context.Context, console *Console) error {
+	return c.editDirectory(ctx, console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
 		return current.ChangeAddress(authority, c.Name, c.Address, c.OtherAddresses...)
 	})
 }
@@ -162,24 +166,24 @@ type directoryRotateKeyCommand struct {
 	Key publicKeyArgument `arg:"" help:"The public key that 'rollcall key rotate' printed."`
 }
 
-func (c *directoryRotateKeyCommand) Run(console *Console) error {
-	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+func (c *directoryRotateKeyCommand) Run(ctx context.Context, console *Console) error {
+	return c.editDirectory(ctx, console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
 		return current.RotateKey(authority, c.Name, c.Key.key)
 	})
 }
 
 type directoryReportTheftCommand struct{ directoryEntryArguments }
 
-func (c *directoryReportTheftCommand) Run(console *Console) error {
-	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+func (c *directoryReportTheftCommand) Run(ctx context.Context, console *Console) error {
+	return c.editDirectory(ctx, console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
 		return current.ReportStolenKeys(authority, c.Name)
 	})
 }
 
 type directoryRevokeCommand struct{ directoryEntryArguments }
 
-func (c *directoryRevokeCommand) Run(console *Console) error {
-	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+func (c *directoryRevokeCommand) Run(ctx context.Context, console *Console) error {
+	return c.editDirectory(ctx, console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
 		return current.RevokeServer(authority, c.Name)
 	})
 }
@@ -193,8 +197,8 @@ func (c *directorySetMinimumRoomVersionCommand) Validate() error {
 	return validateRoomVersion(c.RoomVersion)
 }
 
-func (c *directorySetMinimumRoomVersionCommand) Run(console *Console) error {
-	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+func (c *directorySetMinimumRoomVersionCommand) Run(ctx context.Context, console *Console) error {
+	return c.editDirectory(ctx, console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
 		return current.RaiseMinimumRoomVersion(authority, c.RoomVersion)
 	})
 }
@@ -204,8 +208,12 @@ type directoryReplaceAuthorityCommand struct {
 	Installed []string `placeholder:"FILE" sep:"none" help:"A directory file that a server has installed, if a thief may have published it. Its further servers stay listed as revoked, and its further keys as retired. Repeatable."`
 }
 
-func (c *directoryReplaceAuthorityCommand) Run(console *Console) error {
-	defer atomicfile.LockForEdit(c.File)()
+func (c *directoryReplaceAuthorityCommand) Run(ctx context.Context, console *Console) error {
+	unlock, err := atomicfile.LockForEdit(ctx, c.File)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	current, err := directory.ReadFile(c.File, nil)
 	if err = cmp.Or(err, checkAbsent(c.AuthorityKey)); err != nil {
 		return err

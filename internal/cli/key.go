@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"crypto/ed25519"
 
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 )
 
@@ -23,7 +25,12 @@ func (c *keyShowCommand) Run(console *Console, secrets *config.Secrets) error {
 
 type keyRotateCommand struct{ configFlag }
 
-func (c *keyRotateCommand) Run(console *Console, loaded config.Config) error {
+func (c *keyRotateCommand) Run(ctx context.Context, console *Console, loaded config.Config) error {
+	unlock, err := atomicfile.LockForEdit(ctx, loaded.KeyFile)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	publicKey, err := config.AddSigningKey(loaded.KeyFile)
 	if err != nil {
 		return err

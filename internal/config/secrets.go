@@ -87,9 +87,8 @@ func CreateKeyFile(path string, secrets *Secrets) error {
 	return atomicfile.Create(path, content, 0o600)
 }
 
-// AddSigningKey appends a random signing key to the key file and returns its public key.
+// AddSigningKey appends a random signing key to the key file and returns its public key. The caller must hold atomicfile.LockForEdit.
 func AddSigningKey(path string) (ed25519.PublicKey, error) {
-	defer atomicfile.LockForEdit(path)()
 	secrets, err := LoadSecrets(path)
 	if err != nil {
 		return nil, err

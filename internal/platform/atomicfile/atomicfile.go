@@ -37,31 +37,6 @@ func Replace(path string, content []byte, mode fs.FileMode) error {
 	return writeFile(path, bytes.NewReader(content), mode, os.Rename)
 }
 
-// LockForEdit waits until no other caller, in any process, is between reading the file at path and replacing it. It takes no lock
-// on a file system without locks, nor on a file that cannot be opened, which the caller's own read reports.
-func LockForEdit(path string) (unlock func()) {
-	for {
-		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-			return func() {}
-		}
-		file, err := os.Open(path)
-		if err != nil {
-			return func() {}
-		}
-		if !lockFile(file) {
-			_ = file.Close()
-			return func() {}
-		}
-		// The previous holder may have replaced the file.
-		locked, lockedError := file.Stat()
-		current, err := os.Stat(path)
-		if lockedError != nil || err != nil || os.SameFile(locked, current) {
-			return func() { _ = file.Close() }
-		}
-		_ = file.Close()
-	}
-}
-
 // installIfAbsent is atomic against another writer of the same name only on a file system with hard links.
 func installIfAbsent(from, to string) error {
 	if createHardLink(from, to) == nil {

@@ -2,6 +2,9 @@
 
 package atomicfile
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
-func lockFile(*os.File) bool { return false }
+func tryLockFile(*os.File) error { return errors.ErrUnsupported }

@@ -8,11 +8,12 @@ import (
 	"syscall"
 )
 
-// lockFile waits for an exclusive lock, which lasts until file is closed. It returns false on a file system without locks.
-func lockFile(file *os.File) bool {
-	for {
-		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); !errors.Is(err, syscall.EINTR) {
-			return err == nil
-		}
+// tryLockFile takes an exclusive lock, which lasts until file is closed, or returns errLockBusy. Any other error is that of a
+// file system without locks.
+func tryLockFile(file *os.File) error {
+	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, syscall.EINTR) {
+		return errLockBusy
 	}
+	return err
 }
