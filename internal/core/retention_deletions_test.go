@@ -274,6 +274,32 @@ func TestRestoredServerConvergesWithAPeerThatHasDeletedItsLostEvents(t *testing.
 	})
 }
 
+// P3: the last event of the lost stream is deleted, so only the anchor of b has its head. Kept events precede that deletion.
+func TestRestoredServerAdoptsTheHeadOfAStreamThatEndsInADeletion(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		f.setRetention(map[string]time.Duration{"b": shortPeriod})
+		roomID, _ := f.startCall(abc[:2])
+		a := f.servers["a"]
+		a.visitCall("visitor", roomID)
+		a.join("stayer", roomID)
+		a.visitCall("visitor", roomID)
+		time.Sleep(shortPeriod + 10*time.Second)
+		f.expectCallEventCounts(roomID, "@visitor:a", map[string]int{"b": 0})
+		lost := event.Stream{Origin: "a", Incarnation: a.engine.options.Incarnation, Class: event.ClassCall}
+		getPosition := func(s *testServer) stream.Position {
+			return inspectRoom(s, roomID, func(r *rooms.Room) stream.Position { return *r.FindOrigin("a").Streams.Find(lost) })
+		}
+		expected := getPosition(f.servers["b"])
+		a.restartWithEmptyDisk()
+		time.Sleep(5 * time.Second)
+		a.join("new", roomID)
+		time.Sleep(limits.ConvergenceTimeout)
+		if restored := getPosition(a); restored.Tip != expected.Tip || restored.GetWatermark() != expected.GetWatermark() {
+			t.Errorf("a has the head %v at %v, expected %v at %v", restored.Tip, restored.GetWatermark(), expected.Tip, expected.GetWatermark())
+		}
+	})
+}
+
 // The lost run's fork lies below the anchor of b, so no union of events can make the digests equal.
 func TestForkBelowADeletionConverges(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
