@@ -19,4 +19,4 @@ Requiring evidence of a disk loss was rejected by reasoning: a snapshot may leav
 
 **Cost.** A withheld anchor is only in memory. After a restart in the middle of the fetch, the peers may audit that stream once, and its last event may differ if that one is deleted.
 
-**Tests.** `TestFalseDeletionInAnEarlierStreamHidesNoMemberOfItsOrigin`, `TestRestoredServerConvergesWithAPeerThatHasDeletedItsLostEvents`.
+**Tests.** `TestFalseDeletionInAnEarlierStreamHidesNoMemberOfItsOrigin`, `TestRestoredServerConvergesWithAPeerThatHasDeletedItsLostEvents`, `TestRestoredServerAdoptsTheHeadOfAStreamThatEndsInADeletion`.

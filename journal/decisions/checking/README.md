@@ -46,3 +46,4 @@
 | [clients-behind-proxies](clients-behind-proxies.md) | Both SDKs, the call page and LiveKit behind nginx and HAProxy, and beside release 0.4 |
 | [overload-and-many-nodes](overload-and-many-nodes.md) | A test of overload, starvation, long histories and 32 nodes, on real processes |
 | [rights-campaign](rights-campaign.md) | Random runs on real processes, planted faults and costs of the five invariants of rights |
+| [locks-and-hardening-review](locks-and-hardening-review.md) | Review of the operator's file locks, and of honest servers under the defences against malicious peers |
