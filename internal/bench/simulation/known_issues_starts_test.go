@@ -117,3 +117,33 @@ func TestJoinThatReturnsLongAfterItsKickHidesNoMember(t *testing.T) {
 		verifyLateExclusion(f, serverB, "kick")
 	})
 }
+
+// P6, P8: three of the five nodes stay up, but the votes of the two that reboot arrive before that of the distant third.
+func TestVotesOfRebootedNodesShortenNoLease(t *testing.T) {
+	simulate(t, Options{ServerCount: 2, NodeCounts: []int{5}, RoundTrip: defaultRoundTrip}, func(f *fixture) {
+		f.createRoom()
+		f.join(serverB, "b")
+		time.Sleep(limits.GracePeriod)
+		nodes := slices.Clone(f.Servers[serverA].Nodes)
+		leaderIndex := slices.IndexFunc(nodes, func(node *Server) bool { return node.isLeader(f.Context()) })
+		nodes[0], nodes[leaderIndex] = nodes[leaderIndex], nodes[0]
+		for _, node := range nodes[:4] {
+			f.Network.SetConditions(node.Name, nodes[4].Name, memnet.Conditions{Latency: 100 * time.Millisecond})
+		}
+		offline := f.join(serverA, "offline")
+		for _, node := range nodes {
+			f.Network.Cut(node.Name, offline.hostName)
+		}
+		for _, node := range nodes[:2] {
+			node.CutPower()
+		}
+		time.Sleep(70 * time.Millisecond)
+		if !*omitsTrigger {
+			f.requireNoError(errors.Join(nodes[0].Start(), nodes[1].Start()))
+		}
+		time.Sleep(12 * time.Second)
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		f.requireSameMembership(offline)
+	})
+}

@@ -16,4 +16,4 @@
 **Cost.** After a disk loss of one server beside a restart of another, a member of the latter that has not resumed 6 s after the first start is hidden as `ENTRY_EXPIRED` until it does.
 A forwarder of release 0.4 ignores that refusal, and lists the member until the grace period ends.
 
-**Tests.** `TestWipedServerListsNoLeaverWhoseHomeServerLostTheLeave`, and seed 14 without its waiver.
+**Tests.** `TestWipedServerListsNoLeaverWhoseHomeServerLostTheLeave`, and seed 14, which may no longer return a member.

@@ -33,7 +33,7 @@ Three of these rest on an estimate, since a client cannot see the fact:
 - A wiped node has 10 s to vote again. If another node is lost within them, the server counts as down until that one returns.
 - The roster of a server whose stream is broken is unknown for up to 10 s. Its devices are still judged.
 
-`knownFailures` is no excuse of the checker, which reports the violation. It let two seeds break three rules at any time. Seed 14 is [since fixed](../../bugs/memberships/wiped-peer-lists-a-lost-leaver.md), and
+`knownFailures` is no excuse of the checker, which reports the violation. It let two seeds break three rules at any time. Seed 14's returned member is [since fixed](../../bugs/memberships/wiped-peer-lists-a-lost-leaver.md), but it [may have a ghost](seed-campaign.md#a-second-failure-of-seed-14), and
 seed 8 [may break two rules in 2 s](seed-campaign.md#seed-8-without-its-bound).
 
 ## The floor of the town hall

@@ -197,5 +197,11 @@ Two campaigns of all 41 schedules had five failures in their first 3,668 runs, f
 | --- | --- | --- |
 | Overlapping 4100048, town hall nodes 4100054 | `blocked_device_removed` | The rule of [K75](../../../test/known-issues/blocked-device-loses-its-node). Not read |
 | Overloaded 4100068 | `member_missing`, `key_missing` | Not read |
-| Multi-disk 4200013 | `roster_unavailable` for 11.2 s, and `wrongful_expiry` | By its timeline, a wiped server [restored over a thin link](../../../test/known-issues/restore-on-a-thin-link) of 64 kbit/s. Its first response lacked two members for 1.2 s. It fails before the fixes too |
-| Coincident 4200008 | `wrongful_leave`, `wrongful_expiry` | **Not traced,** and 4 repetitions passed. The leader and a follower died 42 ms after a join, and the device stopped 0.7 s later. Its lease fired 9.6 s after that join, instead of 20 s |
+| Multi-disk 4200013 | `roster_unavailable` for 11.2 s, and `wrongful_expiry` | A wiped server [restored over a thin link](../../../test/known-issues/restore-on-a-thin-link) of 64 kbit/s: 1.9 s for its links, 3.9 s for the mirrors, and a catch-up that timed out beside a peer that was wiped too. Its first response lacked two members for 1.2 s. It fails 3 of 3 runs at c8c09931 too |
+| Coincident 4200008 | `wrongful_leave`, `wrongful_expiry` | [Open](../../../test/known-issues/rebooted-votes-shorten-a-lease). It failed 1 of 15 runs at c8c09931 too |
+
+## A second failure of seed 14
+
+Multi-disk seed 14 has a `ghost` at 99.6 s in 19 of 222 runs, and had it in 2 of 36 at c8c09931, whose waiver did not cover it. A paused server resumes, and reads an old renewal of a peer that is down. So that peer counts as cut off
+only 4.5 s later, 0.7 s after its restart, and a stream that began before then gains its leaver. That is [an addition just after a heal](../../../test/known-issues/leaver-listed-after-a-heal), and `knownFailures` allows it in those seconds.
+Dating such a message by its writing would end this case, and was not tried.
