@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -195,6 +196,25 @@ func TestServerThatLostALeaveWithItsHomeServerListsNoLeaver(t *testing.T) {
 		time.Sleep(limits.ResumeGrace + time.Second)
 		if slices.Contains(f.listWatchedDevices(serverB), "leaver") {
 			f.Error("server B lists the leaver again")
+		}
+	})
+}
+
+// P5, P6: the link carries 0.4 Mbit/s, and the log has 1 MiB of other rooms' history. In the control it has none.
+func TestRestoreOfALongHistoryMutesNoDevice(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		if !*omitsTrigger {
+			f.growLog(1)
+		}
+		members := []*device{f.join(serverA, "a"), f.join(serverB, "b")}
+		time.Sleep(limits.GracePeriod)
+		f.degradeLinks(serverA, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 50_000})
+		f.restartServer(serverA, (*Server).WipeData)
+		for second := range 30 {
+			time.Sleep(time.Second)
+			if err := verifyMedia(members, members); err != nil {
+				f.Fatalf("%d s after the start without a disk: %v", second+1, err)
+			}
 		}
 	})
 }

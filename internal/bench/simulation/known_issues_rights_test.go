@@ -3,8 +3,11 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,5 +141,52 @@ func TestErasureOfOneStayDoesNotWaitForOtherStays(t *testing.T) {
 			}
 			return err
 		})
+	})
+}
+
+// P5 dates a frame by its sending, and lets it take 5 s. In the control the speaker keeps the floor.
+func TestFrameInTransitAtTheEndOfAFloorDecrypts(t *testing.T) {
+	simulateStage(t, "50", func(f stageFixture) {
+		speaker, listener := f.join(serverA, "speaker"), f.joinListener(serverB, "listener")
+		f.giveFloor(speaker, 0)
+		time.Sleep(limits.ConvergenceTimeout)
+		f.requireNoError(verifyMedia([]*device{speaker}, []*device{listener}))
+		frame, err := speaker.Encrypt([]byte(speaker.id))
+		if f.requireNoError(err); !*omitsTrigger {
+			f.takeFloor()
+		}
+		time.Sleep(time.Second)
+		if _, err := listener.Decrypt(frame); err != nil {
+			f.Errorf("the frame that was sent with the floor does not decrypt: %v", err)
+		}
+	})
+}
+
+// P8: TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime with one URL, whose load balancer gives new connections to a healthy node.
+func TestKnockerBehindALoadBalancerLearnsOfItsAdmissionInTime(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		guests := newGuestFixture(f.fixture)
+		guest := guests.redeem(guests.createChairLink(), "guest")
+		var backend atomic.Pointer[Server]
+		backend.Store(f.nodes[1])
+		dialBackend := func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return f.Network.GetHost(apiHostName).Dial(ctx, network, backend.Load().identity.DeviceAddress)
+		}
+		services, err := client.NewServices(client.Options{ServerURL: f.nodes[1].URL, Token: client.NewStaticToken(f.issueToken(serverA, guest.user)), Dial: dialBackend})
+		f.requireNoError(err)
+		f.Cleanup(services.Close)
+		guest.services = services
+		guest.knock()
+		f.waitUntil(time.Second, guests.verifyKnocks(guests.chair, "guest"))
+		if backend.Store(f.nodes[2]); !*omitsTrigger {
+			f.requireNoError(f.nodes[1].Pause())
+			defer f.nodes[1].host.Resume()
+		}
+		guests.admit(guests.chair, guest)
+		admittedAt := time.Now()
+		f.requireNoError(guest.waitForAnswer(time.Minute))
+		if delay := time.Since(admittedAt); delay > limits.ConvergenceTimeout {
+			f.Errorf("the knocker behind a load balancer learnt of its admission after %v", delay)
+		}
 	})
 }

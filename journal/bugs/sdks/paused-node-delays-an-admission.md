@@ -10,6 +10,6 @@
 
 **Cost.** One `HEAD /healthz` for each wait of 10 s. A shorter wait was the alternative, but each wait is a request to the event loop, and a probe is not.
 
-**What remains.** Behind one URL, a knock has only its timeout. Probes there need new connections, which a whole waiting room would open during an overload.
+**What remains.** Behind one URL, a knock [has only its timeout](../../../test/known-issues/balancer-keeps-a-knock-on-a-hung-node). Probes there need new connections, which a whole waiting room would open during an overload.
 
 **Tests.** `TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime`, and "a knock leaves a hung node" in `web/test/unit/failover-table.test.ts`.

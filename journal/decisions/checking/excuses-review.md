@@ -40,7 +40,7 @@ seed 8 [may break two rules in 2 s](seed-campaign.md#seed-8-without-its-bound).
 
 The driver's delay of 5 s before it takes the floor was removed again, and `town-hall` ran on real processes: 6 of `P5.frame_undecryptable`, all for one frame.
 A cut had kept the floor from that speaker until the end of its speech. It sent its only frame 0.2 ms before the moderator's `TakeFloor`, and the receivers gave it up 1 s later for its sender's role.
-A receiver cannot date a frame. So for a frame in transit, P1's "at once" and P5's dating by its sending conflict, and the product follows P1, as for a ban. No promise says which wins.
+A receiver cannot date a frame. So for a frame in transit, P1's "at once" and P5's dating by its sending conflict, and the product follows P1, as for a ban. No promise says which wins, so it is [an open bug](../../../test/known-issues/floor-ends-before-a-frame-arrives).
 
 My first guess was that a partition of third servers blocks `GiveFloor`, since seven speeches never began. The moderator's server was among those cut off.
 

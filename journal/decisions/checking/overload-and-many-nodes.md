@@ -22,7 +22,10 @@ With the fixes, two more runs had no violation outside a fault's allowance: six 
 | --- | --- |
 | 5,000 guests in 4 s on at most a quarter of a core, two runs | [Bans took up to 55 and 70 s](../../../test/known-issues/guests-delay-a-ban). Without TLS the node ran out of descriptors, and admitted almost no guest until the starvation ended |
 | 4,900 or 13,500 hang-ups in 2 s on at most a quarter of a core | For 10 and 15 s, attached devices lacked keys, also in other calls (P5). The larger run had rosters over 10 s late, six additions of leavers and one muted sender. Leaves are never shed, and the devices dialled 25,000 times in 6 s. The cause is not traced |
-| A restore of 270,000 events on three nodes with two cores | It takes 28 s, and devices are muted from 12 s on. The leader still peaks at 686 MiB, and followers at about 420 MiB |
+| A restore of 270,000 events on three nodes with two cores | It takes 28 s, and [devices are muted](../../../test/known-issues/long-restore-mutes-devices) from 12 s on. The leader still peaks at 686 MiB, and followers at about 420 MiB |
+
+The hang-ups have no test, because the simulation did not reproduce them. 300 and 800 hang-ups with 20 to 50 ms for each input of the event loop muted nobody.
+With 100 to 300 devices and 10 to 40 ms for each read, a run either passed, or failed without the hang-ups too.
 
 ## Leads
 
