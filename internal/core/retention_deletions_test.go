@@ -247,6 +247,43 @@ func TestFalseDeletionInAnEarlierStreamHidesNoMemberOfItsOrigin(t *testing.T) {
 	}
 }
 
+// P3, P6: a continues the stream of an earlier run, and so reaches the anchor that m has claimed.
+func TestFalseAnchorInAReusedStreamHidesNoMemberOfItsOrigin(t *testing.T) {
+	for name, ranges := range map[string][]stream.Range{"no range": nil, "a later range": {{First: 1000, Last: 1001}}} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abm, func(f *testFederation) {
+				roomID, devices := f.startCall(abm)
+				a := f.servers["a"]
+				for range stream.ReuseThreshold {
+					a.visitCall("visitor", roomID)
+					a.restart()
+					devices[0].connect(true)
+					time.Sleep(3 * time.Second)
+				}
+				page := inspectRoom(a, roomID, func(r *rooms.Room) *pb.EventBatch {
+					page := &pb.EventBatch{}
+					for _, position := range r.Own.Streams {
+						if position.Stream.Class == event.ClassCall {
+							forged := &stream.Deletion{Stream: position.Stream, Ranges: ranges, Anchor: stream.Anchor{Sequence: position.Complete + 1, Digest: stream.Digest{1}}}
+							page.Deletions = append(page.Deletions, forged.Encode(""))
+						}
+					}
+					return page
+				})
+				frame := replication.EncodeFrame(&pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}})
+				must(0, a.engine.handleFrame(f.getLink("a", "m"), federation.LaneHistory, frame, clock.Dating{}))
+				joiner := a.join("new", roomID)
+				time.Sleep(time.Second)
+				a.restart()
+				devices[0].connect(true)
+				joiner.connect(true)
+				time.Sleep(time.Minute)
+				f.expectRoster(roomID, abm[:2], "@new:a", "@u:a", "@u:b", "@u:m")
+			})
+		})
+	}
+}
+
 // Server b has its anchor beyond the first events, which it has kept, so a cannot adopt it at once.
 func TestRestoredServerConvergesWithAPeerThatHasDeletedItsLostEvents(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {

@@ -131,9 +131,10 @@ func (s Set) RestrictOwnDeletion(claimed *Deletion) *Deletion {
 	return &restricted
 }
 
-// DeferAnchor follows the AddDeletion of a result of RestrictOwnDeletion, and takes the claimed anchor.
+// DeferAnchor follows the AddDeletion of a result of RestrictOwnDeletion, and takes the claimed anchor. It ignores one in a stream
+// without deleted events: no peer would be sent that Deletion, so none would adopt its digest.
 func (p *Position) DeferAnchor(claimed Anchor) {
-	if claimed.Sequence > p.Complete {
+	if claimed.Sequence > p.Complete && len(p.Deletion.GetRanges()) > 0 {
 		p.deferredAnchor = &claimed
 	}
 }

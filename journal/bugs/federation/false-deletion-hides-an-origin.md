@@ -17,6 +17,9 @@ Requiring evidence of a disk loss was rejected by reasoning: a snapshot may leav
 
 **What went wrong.** My first fix dropped such an anchor. It also names the stream's last event, so after an honest restore the servers' heads differed in most runs of seed 0 of `TestServersWithDifferentPeriodsConvergeAndReviveNobody`, which `-short` skips.
 
+**A regression of that repair,** found in a test by a model acting as reviewer. It deferred an anchor that came without any range. An origin that continued that stream reached the anchor, and took a false digest that no peer adopted.
+After its next restart, its members were gone from the other rosters again. Only a stream with deleted events now defers an anchor.
+
 **Cost.** A withheld anchor is only in memory. After a restart in the middle of the fetch, the peers may audit that stream once, and its last event may differ if that one is deleted.
 
-**Tests.** `TestFalseDeletionInAnEarlierStreamHidesNoMemberOfItsOrigin`, `TestRestoredServerConvergesWithAPeerThatHasDeletedItsLostEvents`, `TestRestoredServerAdoptsTheHeadOfAStreamThatEndsInADeletion`.
+**Tests.** `TestFalseDeletionInAnEarlierStreamHidesNoMemberOfItsOrigin`, `TestRestoredServerConvergesWithAPeerThatHasDeletedItsLostEvents`, `TestRestoredServerAdoptsTheHeadOfAStreamThatEndsInADeletion`, `TestFalseAnchorInAReusedStreamHidesNoMemberOfItsOrigin`.

@@ -9,7 +9,7 @@ Both were regressions, and their runs passed on the code before the change.
 - [The lock of an edited file](../../bugs/commands/concurrent-edits-are-lost.md) hung under `flock`, and an interrupted edit still took effect.
 - [A restored server refused an honest anchor](../../bugs/federation/false-deletion-hides-an-origin.md), so its heads differed for good after an erasure and a restore without mirrors. The developers fixed it at the same time.
   The review's own fix was discarded. It deferred the last range instead of the anchor, and so needed no memory, but also had to ignore the page's events in that range.
-  `TestRestoredServerAdoptsTheHeadOfAStreamThatEndsInADeletion` remains.
+  `TestRestoredServerAdoptsTheHeadOfAStreamThatEndsInADeletion` remains. The developers' fix let a false anchor hide a server's members again, which only a test with a forged message showed.
 
 ## Runs without a find
 
