@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -55,7 +57,9 @@ func RedeemGuestLink(ctx context.Context, options Options, link GuestURL, name s
 		return nil, err
 	}
 	defer services.Close()
-	return retryRequest(ctx, services.Guests.RedeemGuestLink, &pb.RedeemGuestLinkRequest{RoomId: link.RoomID, Secret: link.Secret, Name: name})
+	request := &pb.RedeemGuestLinkRequest{RoomId: link.RoomID, Secret: link.Secret, Name: name, RequestId: make([]byte, limits.RedemptionIDSize)}
+	cryptorand.Read(request.RequestId)
+	return retryRequest(ctx, services.Guests.RedeemGuestLink, request)
 }
 
 // WaitForAdmission returns nil when the user may join the room's call, and knocks until then. It retries through failovers and

@@ -6,6 +6,8 @@ import "time"
 const (
 	// GuestTokenLifetime counts from the redemption.
 	GuestTokenLifetime = 24 * time.Hour
+	// RedemptionIDSize is the size of RedeemGuestLinkRequest.request_id in bytes.
+	RedemptionIDSize = 16
 	// AdmissionLifetime is how long after an admission its user may join and rejoin. It ends no membership.
 	AdmissionLifetime = 12 * time.Hour
 	// KnockRefusalLifetime is how long a refused user cannot knock.

@@ -19,11 +19,12 @@ import (
 // guestService implements GuestService.
 type guestService struct {
 	*server
-	rates *rateTable
+	rates       *rateTable
+	redemptions *redemptionCache
 }
 
 func newGuestService(s *server) guestService {
-	return guestService{s, newRateTable()}
+	return guestService{s, newRateTable(), newRedemptionCache(s.Clock)}
 }
 
 // admitLinkRequest charges a request by a link's holder to its creator. It reads outside the core, whose load the rates bound.
@@ -89,20 +90,26 @@ func (s guestService) RevokeGuestLink(ctx context.Context, request *pb.RevokeGue
 
 // RedeemGuestLink checks the secret first, so that a caller without a link uses none of the rates.
 func (s guestService) RedeemGuestLink(ctx context.Context, request *pb.RedeemGuestLinkRequest) (*pb.RedeemGuestLinkResponse, error) {
-	secrets, name := s.secrets.Load(), event.SanitizeName(request.Name)
-	linkID, isValid := auth.VerifyLinkSecret(secrets, request.RoomId, request.Secret)
+	name := event.SanitizeName(request.Name)
+	linkID, isValid := auth.VerifyLinkSecret(s.secrets.Load(), request.RoomId, request.Secret)
 	if !isValid {
 		return nil, requests.NewInvalidLinkError(request.RoomId)
 	}
 	if name == "" {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "name has no visible character")
 	}
+	return s.redemptions.redeemOnce(ctx, linkID, request, func() (*pb.RedeemGuestLinkResponse, error) {
+		return s.createGuest(ctx, request.RoomId, linkID, name)
+	})
+}
+
+func (s guestService) createGuest(ctx context.Context, roomID, linkID, name string) (*pb.RedeemGuestLinkResponse, error) {
 	current, err := s.getRun()
 	if err == nil {
 		err = s.rates.admitRequest(linkRedemptionRate, linkID, s.Clock.Now())
 	}
 	if err == nil {
-		err = s.admitLinkRequest(serverRedemptionRate, request.RoomId, linkID)
+		err = s.admitLinkRequest(serverRedemptionRate, roomID, linkID)
 	}
 	if err != nil {
 		return nil, err
@@ -110,10 +117,10 @@ func (s guestService) RedeemGuestLink(ctx context.Context, request *pb.RedeemGue
 	expiresAt := s.Clock.WallTime().Add(limits.GuestTokenLifetime).Truncate(time.Second)
 	response := &pb.RedeemGuestLinkResponse{UserId: event.GenerateGuestUserID(linkID, s.Config.ServerName), ExpiresAt: timestamppb.New(expiresAt)}
 	var creatorID string
-	if response.RoomName, creatorID, err = current.engine.Guests.RedeemLink(ctx, request.RoomId, response.UserId); err != nil {
+	if response.RoomName, creatorID, err = current.engine.Guests.RedeemLink(ctx, roomID, response.UserId); err != nil {
 		return nil, err
 	}
-	response.Token, err = auth.IssueGuestToken(secrets, request.RoomId, response.UserId, creatorID, name, expiresAt)
+	response.Token, err = auth.IssueGuestToken(s.secrets.Load(), roomID, response.UserId, creatorID, name, expiresAt)
 	return response, err
 }
 

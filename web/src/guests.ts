@@ -12,6 +12,7 @@ const minRetryDelayMs = 250;
 const maxRetryDelayMs = 4_000;
 /** Between the server's wait and the knock's lease. */
 const knockTimeoutMs = 15_000;
+const redemptionIdSize = 16;
 
 /** The parts of a guest link's URL. */
 export interface GuestUrl {
@@ -56,8 +57,9 @@ export interface Guest {
 export async function redeemGuestLink(options: RedeemOptions): Promise<Guest> {
   const { roomId, secret, name, signal } = options;
   const { guests } = createServices({ ...options, token: "" });
+  const requestId = crypto.getRandomValues(new Uint8Array(redemptionIdSize));
   const { token, userId, roomName, expiresAt } = await retryRequest(
-    () => guests.redeemGuestLink({ roomId, secret, name }, signal && { signal }),
+    () => guests.redeemGuestLink({ roomId, secret, name, requestId }, signal && { signal }),
     signal,
   );
   return { token, userId, roomName, expiresAt: expiresAt ? timestampDate(expiresAt) : new Date(0) };

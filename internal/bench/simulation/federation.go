@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
@@ -77,6 +78,9 @@ type Federation struct {
 	Clock runclock.Clock
 	// OnStart is nil, or runs at time 0 of Play.
 	OnStart func(*check.Timeline)
+
+	// hasSlowLoad is set once a load has exceeded slowLoadDelay.
+	hasSlowLoad atomic.Bool
 
 	hasLowThresholds  bool
 	loadDuration      time.Duration

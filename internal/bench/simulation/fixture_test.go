@@ -94,7 +94,9 @@ func (f *fixture) verifyScenario(s *scenario.Scenario) *check.Report {
 	result, err := f.Play(f.Context(), s)
 	f.requireNoError(err)
 	report := result.MergeChecks()
-	if len(report.ViolationsByRule) > 0 && !knownFailures[f.Name()].explainsReport(report) || len(result.ErrorCounts) > 0 {
+	known := knownFailures[f.Name()]
+	isWaived := (!known.needsSlowLoad || f.hasSlowLoad.Load()) && known.explainsReport(report)
+	if len(report.ViolationsByRule) > 0 && !isWaived || len(result.ErrorCounts) > 0 {
 		f.Errorf("%s: violations %v, errors %v\n%s", s.Name, report.ViolationsByRule, result.ErrorCounts, FormatScenario(s))
 	}
 	if report.Checks[check.P1] == 0 || report.Frames.Sent == 0 {

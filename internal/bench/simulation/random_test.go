@@ -65,14 +65,16 @@ func TestLowThresholdSchedules(t *testing.T) {
 type knownFailure struct {
 	rules                   []check.Rule
 	firstSecond, lastSecond int
+	// needsSlowLoad restricts it to a run with a load above slowLoadDelay.
+	needsSlowLoad bool
 }
 
 // Each of these bugs has an expected-failure test in test/known-issues.
 var knownFailures = map[string]knownFailure{
 	// leaver-listed-after-a-heal: in about 1 run of 12, the wait of a stream of server 0 ends just after the restart of server 2.
-	"TestMultiDiskSchedules/seed=14": {[]check.Rule{check.RuleGhost}, 99, 100},
+	"TestMultiDiskSchedules/seed=14": {[]check.Rule{check.RuleGhost}, 99, 100, false},
 	// slow-load-delays-a-roster: in about 1 run of 17, a room of server 2 has no roster when the allowance of its last start ends.
-	"TestLowThresholdSchedules/seed=8": {[]check.Rule{check.RuleMemberMissing, check.RuleRostersDisagree}, 38, 39},
+	"TestLowThresholdSchedules/seed=8": {[]check.Rule{check.RuleMemberMissing, check.RuleRostersDisagree}, 38, 39, true},
 }
 
 func (k knownFailure) explainsReport(report *check.Report) bool {

@@ -9,6 +9,9 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
+// slowLoadDelay is the sum of the injected delays of a room's loads in one run of a core, above which its roster can be late.
+const slowLoadDelay = 6 * time.Second
+
 // newGraphTuning returns nil unless the federation has low thresholds. Computation takes no virtual time, and
 // a scenario's rooms are small, so without them no graph ever has a job.
 //
@@ -41,8 +44,19 @@ func (f *Federation) newGraphTuning(processClock clock.Clock) *graph.Tuning {
 		graph.JobResolution: f.drawDuration(0, 40*time.Millisecond),
 		graph.JobReview:     f.drawDuration(0, 10*time.Millisecond),
 	}
-	tuning.Throttle = func(ctx context.Context, _ string, kind graph.JobKind) {
-		_ = processClock.Sleep(ctx, f.drawDuration(0, maxStepDurations[kind])) // The job notices the end of ctx.
+	var mutex sync.Mutex // guards loadDelays
+	loadDelays := map[[2]any]time.Duration{}
+	tuning.Throttle = func(ctx context.Context, roomID string, kind graph.JobKind) {
+		delay := f.drawDuration(0, maxStepDurations[kind])
+		if kind == graph.JobLoad {
+			mutex.Lock()
+			key := [2]any{ctx, roomID}
+			if loadDelays[key] += delay; loadDelays[key] > slowLoadDelay {
+				f.hasSlowLoad.Store(true)
+			}
+			mutex.Unlock()
+		}
+		_ = processClock.Sleep(ctx, delay) // The job notices the end of ctx.
 	}
 	return tuning
 }

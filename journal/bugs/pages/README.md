@@ -27,3 +27,4 @@
 - [A withdrawn invitation left its user a moderator](withdrawn-invitee-stays-a-moderator.md)
 - [After an upgrade, a page that was already open had no sound or video with LiveKit](upgrade-breaks-page-media.md)
 - [On a device whose clock was a day fast, a reload lost the guest](wrong-clock-loses-a-guest.md)
+- [A hand that was raised and lowered during a read stayed in the chair's list](lowered-hand-stays-listed.md)

@@ -80,3 +80,4 @@
 - [The backoff of a congestion outlasted a power loss of the server](backoff-outlasts-a-power-loss.md)
 - [In Go, waiting updates and hands took effect in any order](go-updates-lose-their-order.md)
 - [The SDKs answered the same transcripts differently](transcripts-differ.md)
+- [One lost response locked a guest out of a single-use link](lost-response-uses-up-a-link.md)

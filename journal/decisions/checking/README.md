@@ -47,3 +47,4 @@
 | [overload-and-many-nodes](overload-and-many-nodes.md) | A test of overload, starvation, long histories and 32 nodes, on real processes |
 | [rights-campaign](rights-campaign.md) | Random runs on real processes, planted faults and costs of the five invariants of rights |
 | [locks-and-hardening-review](locks-and-hardening-review.md) | Review of the operator's file locks, and of honest servers under the defences against malicious peers |
+| [checker-and-hands-review](checker-and-hands-review.md) | Review of the changes of the checker and of existing tests, starts on a failing disk, and hands after an outage |

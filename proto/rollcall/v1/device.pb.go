@@ -2577,7 +2577,7 @@ type StageState struct {
 	HandCount uint32                 `protobuf:"varint,1,opt,name=hand_count,json=handCount,proto3" json:"hand_count,omitempty"`
 	// From 1, or zero if the device's hand is not raised.
 	HandPosition uint32 `protobuf:"varint,2,opt,name=hand_position,json=handPosition,proto3" json:"hand_position,omitempty"`
-	// A digest of the queue, which is the same on all servers. Call ListHands when it changes.
+	// A digest of the queue, which is the same on all servers. Call ListHands when it changes, or the last list had another hand_count.
 	QueueVersion  uint32 `protobuf:"fixed32,3,opt,name=queue_version,json=queueVersion,proto3" json:"queue_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -420,7 +420,10 @@ type RedeemGuestLinkRequest struct {
 	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
 	Secret string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
 	// The name that moderators and members see.
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty, or 16 random bytes that are as secret as the token. For 10 minutes, a repetition of a successful request gets the same
+	// response, and takes no further use of the link. A restart or a failover ends that, and release 0.4 ignores the field.
+	RequestId     []byte `protobuf:"bytes,605,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +477,13 @@ func (x *RedeemGuestLinkRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RedeemGuestLinkRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
 }
 
 type RedeemGuestLinkResponse struct {
@@ -1086,11 +1096,13 @@ const file_rollcall_v1_guest_service_proto_rawDesc = "" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
 	"\alink_id\x18\x02 \x01(\tR\x06linkId\"I\n" +
 	"\x17RevokeGuestLinkResponse\x12.\n" +
-	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"]\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"}\n" +
 	"\x16RedeemGuestLinkRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xa0\x01\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"request_id\x18\xdd\x04 \x01(\fR\trequestId\"\xa0\x01\n" +
 	"\x17RedeemGuestLinkResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x1b\n" +

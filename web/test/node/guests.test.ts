@@ -25,6 +25,25 @@ after(() => cluster.stop());
 const hasCause = (cause: DenialCause) => (error: unknown) =>
   error instanceof ServerError && error.denial?.cause === cause;
 
+test("a redemption whose response is lost takes one use of its link", async (t) => {
+  const { url: serverUrl, token } = cluster.getServer(0);
+  const chair = createServices({ serverUrl, token });
+  const { roomId } = await chair.rooms.createRoom({ name: "Hall", joinRule: JoinRule.PUBLIC });
+  const { link } = await chair.guests.createGuestLink({ roomId, maxUses: 1 });
+  const redeemLink = () => redeemGuestLink({ serverUrl, roomId, secret: link?.secret ?? "", name: "Ada" });
+  const originalFetch = fetch;
+  let redemptionCount = 0;
+  t.mock.method(globalThis, "fetch", async (...parameters: Parameters<typeof fetch>) => {
+    const response = await originalFetch(...parameters);
+    if (!response.url.includes("/RedeemGuestLink") || ++redemptionCount > 1) return response;
+    await response.arrayBuffer();
+    throw new TypeError("fetch failed");
+  });
+  await redeemLink();
+  assert.equal(redemptionCount, 2);
+  await assert.rejects(redeemLink(), hasCause(DenialCause.LINK_USED_UP));
+});
+
 test("guests knock, and are admitted, refused or withdraw", async (t) => {
   const { url: serverUrl, token } = cluster.getServer(0);
   const chair = createServices({ serverUrl, token });

@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Route } from "playwright-core";
+import { Deferred } from "../../src/events.js";
 import { checkLayout, findButton, findMember, sendMessage, waitForStatus } from "../support/browser.js";
 import {
   confirmAction,
@@ -152,4 +154,29 @@ test("an invitation rings on another server, and the invitee becomes the room's 
   await pressVisible(bob, "Remove from room");
   await confirmAction(bob, "Remove");
   await alice.getByRole("alert").getByText("removed you from this room").waitFor();
+});
+
+test("a hand that is raised and lowered during a read of the queue does not stay listed", async (context) => {
+  const visitors = createVisitors(context);
+  const chair = await visitors.createHall("Parks");
+  await pressVisible(chair, "Open the call");
+  const roomId = getRoomId(await shareGuestLink(chair));
+  const [carol, dan] = [await visitors.openAccount(0, "Carol", roomId), await visitors.openAccount(0, "Dan", roomId)];
+  for (const page of [carol, dan]) {
+    await pressVisible(page, "Join");
+    await waitForStatus(page, "Listening", timeoutMs);
+  }
+  await chair.getByText("No hand is raised.").waitFor({ state: "attached" });
+  const interception = new Deferred<Route>();
+  await chair.route("**/ListHands*", (route) => interception.resolve(route), { times: 1 });
+  await pressVisible(carol, "Raise hand");
+  const route = await interception.promise;
+  await pressVisible(dan, "Raise hand");
+  await chair.getByText("2 raised").waitFor();
+  const response = await route.fetch();
+  await pressVisible(dan, "Lower hand");
+  await chair.getByText("1 raised").waitFor();
+  await route.fulfill({ response });
+  await findRow(chair, "Hands", "Carol").waitFor();
+  await findRow(chair, "Hands", "Dan").waitFor({ state: "detached" });
 });

@@ -69,7 +69,7 @@ type GuestServiceClient interface {
 	ListGuestLinks(context.Context, *v1.ListGuestLinksRequest) (*v1.ListGuestLinksResponse, error)
 	// RevokeGuestLink ends the redemptions of a link, and the knocks of its guests. Admitted guests stay.
 	RevokeGuestLink(context.Context, *v1.RevokeGuestLinkRequest) (*v1.RevokeGuestLinkResponse, error)
-	// RedeemGuestLink needs no token. Each call creates a new guest.
+	// RedeemGuestLink needs no token. Each call creates a new guest, unless it repeats a request_id.
 	RedeemGuestLink(context.Context, *v1.RedeemGuestLinkRequest) (*v1.RedeemGuestLinkResponse, error)
 	// WatchAdmission knocks, unless the caller may enter already. It returns when the caller is admitted, or after 10 s. The knock
 	// ends 25 s after the start of the last call.
@@ -252,7 +252,7 @@ type GuestServiceHandler interface {
 	ListGuestLinks(context.Context, *v1.ListGuestLinksRequest) (*v1.ListGuestLinksResponse, error)
 	// RevokeGuestLink ends the redemptions of a link, and the knocks of its guests. Admitted guests stay.
 	RevokeGuestLink(context.Context, *v1.RevokeGuestLinkRequest) (*v1.RevokeGuestLinkResponse, error)
-	// RedeemGuestLink needs no token. Each call creates a new guest.
+	// RedeemGuestLink needs no token. Each call creates a new guest, unless it repeats a request_id.
 	RedeemGuestLink(context.Context, *v1.RedeemGuestLinkRequest) (*v1.RedeemGuestLinkResponse, error)
 	// WatchAdmission knocks, unless the caller may enter already. It returns when the caller is admitted, or after 10 s. The knock
 	// ends 25 s after the start of the last call.

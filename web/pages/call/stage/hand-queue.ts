@@ -14,6 +14,7 @@ const retryDelayMs = 2_000;
 export class HandQueue {
   /** The `queueVersion` at the start of the last successful read. */
   #listedVersion: number | undefined;
+  #listedCount = 0;
   /** Infinite during a read. */
   #nextReadAtMs = 0;
   #emptyText = "Loading…";
@@ -38,8 +39,10 @@ export class HandQueue {
 
   render(call: Call): void {
     const { handCount, queueVersion } = call.getStage();
-    if (queueVersion !== this.#listedVersion && performance.now() >= this.#nextReadAtMs)
-      void this.#readHands(queueVersion);
+    // A hand that is raised and lowered during a read restores the version, so that only the count differs.
+    const delayMs =
+      queueVersion !== this.#listedVersion ? 0 : handCount !== this.#listedCount ? retryDelayMs : Infinity;
+    if (performance.now() >= this.#nextReadAtMs + delayMs) void this.#readHands(queueVersion);
     this.#list.render(this.#emptyText);
     setText("hands-summary", `${handCount.toLocaleString("en")} raised`);
     setVisible("next-speaker", this.room.hasStage);
@@ -52,7 +55,7 @@ export class HandQueue {
     try {
       const { entries } = await this.room.services.stage.listHands({ roomId: this.room.roomId }, callOptions);
       this.#list.setQueue(entries);
-      [this.#listedVersion, this.#emptyText] = [version, "No hand is raised."];
+      [this.#listedVersion, this.#listedCount, this.#emptyText] = [version, entries.length, "No hand is raised."];
       this.#nextReadAtMs = performance.now() + (1_000 * entries.length) / maxHandsPerSecond;
     } catch (error) {
       this.#list.setQueue([]);

@@ -1323,7 +1323,7 @@ export type StageState = Message<"rollcall.v1.StageState"> & {
   handPosition: number;
 
   /**
-   * A digest of the queue, which is the same on all servers. Call ListHands when it changes.
+   * A digest of the queue, which is the same on all servers. Call ListHands when it changes, or the last list had another hand_count.
    *
    * @generated from field: fixed32 queue_version = 3;
    */
