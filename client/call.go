@@ -121,10 +121,12 @@ type operation struct {
 	entry     *pb.Update
 	keepsData bool
 	hand      pb.HandChange
-	isSent    bool
-	isDone    bool
-	receipt   Receipt
-	err       error
+	// cancellation is closed once the caller has stopped waiting. It is nil for the SDK's own operations.
+	cancellation <-chan struct{}
+	isSent       bool
+	isDone       bool
+	receipt      Receipt
+	err          error
 }
 
 // Join joins the call of a room, and the room itself if the user may. It returns once the join is
@@ -230,7 +232,7 @@ func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	update := &operation{entry: entry}
+	update := &operation{entry: entry, cancellation: ctx.Done()}
 	if err := c.queueUpdate(update); err != nil {
 		return Receipt{}, fmt.Errorf("update: %w", err)
 	}

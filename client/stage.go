@@ -115,7 +115,7 @@ func (h *stageHolder) changeHand(ctx context.Context, change pb.HandChange) erro
 	c := h.stageOwner
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	update := &operation{hand: change}
+	update := &operation{hand: change, cancellation: ctx.Done()}
 	err := c.queueUpdate(update)
 	if err == nil {
 		c.advance(c.clock.Now())

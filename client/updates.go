@@ -24,9 +24,23 @@ func (q *updateQueue) queueUpdate(update *operation) error {
 	if c := q.queueOwner; c.endErr != nil || c.leave != nil {
 		return cmp.Or(c.endErr, ErrLeft)
 	}
+	// Otherwise an application that retries during an outage would delay its next Update by a round trip for each attempt.
+	if len(q.updates) > 1 {
+		q.updates = append(q.updates[:1], slices.DeleteFunc(q.updates[1:], update.supersedes)...)
+	}
 	q.updates, q.updateRefusal = append(q.updates, update), nil
 	q.queueOwner.notifyWaiters()
 	return nil
+}
+
+// supersedes reports whether the caller of earlier has stopped waiting, and o overwrites all that it changes.
+func (o *operation) supersedes(earlier *operation) bool {
+	select {
+	case <-earlier.cancellation:
+		return o.hand == earlier.hand && !o.keepsData
+	default:
+		return false
+	}
 }
 
 // willBeSender reports what the entry will state once the queued Updates are acknowledged.

@@ -211,11 +211,11 @@ export class Call {
    * by `lowerHand`, by a moderator, by getting the floor, and by the end of the membership.
    */
   async raiseHand(signal?: AbortSignal): Promise<void> {
-    await this.#session.update({}, HandChange.RAISE).wait(signal);
+    await this.#session.update({}, HandChange.RAISE, signal).wait(signal);
   }
 
   async lowerHand(signal?: AbortSignal): Promise<void> {
-    await this.#session.update({}, HandChange.LOWER).wait(signal);
+    await this.#session.update({}, HandChange.LOWER, signal).wait(signal);
   }
 
   /**
@@ -316,7 +316,7 @@ export class Call {
    */
   async update(options: EntryOptions, signal?: AbortSignal): Promise<Receipt> {
     const changes = copyEntryFields(options);
-    const result = this.#session.update(changes);
+    const result = this.#session.update(changes, undefined, signal);
     if (changes.isSender !== undefined) this.#speaker.handleUpdate(changes.isSender);
     return clone(ReceiptSchema, await result.wait(signal));
   }
@@ -557,7 +557,9 @@ export class Call {
     if (suspendedTime < this.#suspendedTime + second) return;
     this.#suspendedTime = suspendedTime;
     const ring = this.#getActiveMembership()?.ring;
-    if (ring?.isSender) this.#session.transport.requestKeepAlive();
+    const { transport } = this.#session;
+    // The answer to an earlier keep-alive is dated before the step, so it renews nothing.
+    if (ring?.isSender && !transport.failure) transport.sendKeepAlive();
     // An engine may have imported its key after the step, and so not have seen it.
     if (this.#publishedKey) this.#events.emit("senderKey", undefined);
     for (const { id } of ring?.receiver.listSenders() ?? []) this.#events.emit("receiverKey", id);

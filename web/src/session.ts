@@ -127,6 +127,7 @@ export class Session implements TransportListener {
     readonly changes: Partial<Entry>;
     readonly hand: HandChange | undefined;
     readonly result: Deferred<Receipt>;
+    readonly signal: AbortSignal | undefined;
     isSent?: boolean;
   }[] = [];
   /** That of the last acknowledged update. */
@@ -209,11 +210,16 @@ export class Session implements TransportListener {
     return this.#awaitsListenerEntry || this.#updates.some(({ changes }) => changes.isSender === false);
   }
 
-  update(changes: Partial<Entry>, hand?: HandChange): Deferred<Receipt> {
+  update(changes: Partial<Entry>, hand?: HandChange, signal?: AbortSignal): Deferred<Receipt> {
     if (this.stage !== "active") throw new Error("the call has ended");
     const result = new Deferred<Receipt>();
     this.updateRefusal = undefined;
-    if (this.#updates.push({ changes, hand, result }) === 1) this.#sendUpdate();
+    // Otherwise an application that retries during an outage would delay its next update by a round trip for each attempt.
+    for (const queued of this.#updates.splice(1)) {
+      const isOverwritten = queued.hand === hand && Object.keys(queued.changes).every((name) => name in changes);
+      if (!isOverwritten || !queued.signal?.aborted) this.#updates.push(queued);
+    }
+    if (this.#updates.push({ changes, hand, result, signal }) === 1) this.#sendUpdate();
     return result;
   }
 

@@ -81,3 +81,5 @@
 - [In Go, waiting updates and hands took effect in any order](go-updates-lose-their-order.md)
 - [The SDKs answered the same transcripts differently](transcripts-differ.md)
 - [One lost response locked a guest out of a single-use link](lost-response-uses-up-a-link.md)
+- [Updates that were retried during an outage delayed the next unmute by 22 s](retried-updates-delay-an-unmute.md)
+- [A step of the wall clock during a keep-alive muted a TypeScript sender for 4 s](clock-step-during-a-keep-alive.md)

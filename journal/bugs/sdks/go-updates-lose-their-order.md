@@ -10,6 +10,6 @@ Any reconnection keeps an update in flight for long enough.
 
 **Fix.** A queue in `client/updates.go`, as in TypeScript. It replaces the slot, the rule that the latest call decides `IsSender`, and the two waits of `becomeSender`.
 
-**Cost.** A call whose context has ended still takes effect, and stays queued during an outage. The hot paths of frames, keys and rosters are unchanged.
+**Cost.** A call whose context has ended still takes effect, and stays queued during an outage [unless a later one overwrites it](retried-updates-delay-an-unmute.md). The hot paths of frames, keys and rosters are unchanged.
 
 **Tests.** `client/testdata/transcripts`: "Queued hands keep their order", "Queued updates keep their order and their data", and both "An aborted ... still takes effect".

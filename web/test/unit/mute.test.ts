@@ -183,6 +183,19 @@ test("a sender whose key a step of the wall clock has expired asks for a confirm
   call.close();
 });
 
+test("a keep-alive that is unanswered at a step of the wall clock is followed by another", async () => {
+  const { call, clock, socket, answerUntilSending } = await joinStage();
+  await Promise.all([call.startSpeaking(), answerUntilSending()]);
+  await clock.advance(0);
+  const countKeepAlives = () => socket.listMessages("keepAlive").length;
+  const initialCount = countKeepAlives();
+  while (countKeepAlives() === initialCount) await clock.advance(0.1 * second);
+  clock.getTime = () => clock.now + 15 * second;
+  assert.equal(await canEncrypt(call), false);
+  assert.equal(countKeepAlives(), initialCount + 2);
+  call.close();
+});
+
 test("the role does not change during a rejoin or at the end", async () => {
   const { call, socket, publicKey, changeEntry } = await joinStage();
   await changeEntry({ stageRole: StageRole.SILENCED });
