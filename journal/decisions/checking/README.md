@@ -48,3 +48,4 @@
 | [rights-campaign](rights-campaign.md) | Random runs on real processes, planted faults and costs of the five invariants of rights |
 | [locks-and-hardening-review](locks-and-hardening-review.md) | Review of the operator's file locks, and of honest servers under the defences against malicious peers |
 | [checker-and-hands-review](checker-and-hands-review.md) | Review of the changes of the checker and of existing tests, starts on a failing disk, and hands after an outage |
+| [sdk-queue-and-clock-review](sdk-queue-and-clock-review.md) | The SDKs' update queue, clock steps in Node and Chromium, key requests across a cut, and the burst rate on a healthy host |
