@@ -26,19 +26,37 @@ func (g *Grant) precedesRequest(own *Grant, now elapsed.Time, wallTime time.Time
 	return g.Stream.Origin != own.Stream.Origin && g.GetRequestAge(now) > max(own.GetRequestAge(now), wallAge)
 }
 
-// ListInvertedFloors returns the floors in force that precede a revocation by origin, which must be this server.
-func (t *Table) ListInvertedFloors(origin string, now elapsed.Time, wallTime time.Time) (inversions []Inversion) {
+// ListInvertedFloors returns the floors in force that precede a revocation by origin, which must be this server. It omits a floor while
+// hasLaterFloor holds, and then sets hasOmitted.
+func (t *Table) ListInvertedFloors(policy *Policy, origin string, now elapsed.Time, wallTime time.Time) (inversions []Inversion, hasOmitted bool) {
 	const kind = pb.GrantKind_GRANT_KIND_FLOOR
 	own := t.winnersByOrigin[origin]
 	if own == nil {
-		return nil
+		return nil, false
 	}
 	for _, floor := range t.ListFloors() {
-		if latest := own.findWinner(kind, floor.UserId); latest != nil && slices.Contains(latest.RevokedKinds, kind) && !floor.HasExpired(now) && floor.precedesRequest(latest, now, wallTime) {
+		latest := own.findWinner(kind, floor.UserId)
+		switch {
+		case latest == nil || !slices.Contains(latest.RevokedKinds, kind) || floor.HasExpired(now) || !floor.precedesRequest(latest, now, wallTime):
+		case t.hasLaterFloor(policy, floor.UserId, latest, now, wallTime):
+			hasOmitted = true
+		default:
 			inversions = append(inversions, Inversion{latest, floor})
 		}
 	}
-	return inversions
+	return inversions, hasOmitted
+}
+
+// hasLaterFloor reports whether userID would have the floor without the grants that precede revocation. A repair would end that floor too.
+func (t *Table) hasLaterFloor(policy *Policy, userID string, revocation *Grant, now elapsed.Time, wallTime time.Time) bool {
+	const kind = pb.GrantKind_GRANT_KIND_FLOOR
+	latest := revocation
+	for _, winners := range t.winnersByOrigin {
+		if g := winners.findWinner(kind, userID); g != nil && g.follows(latest) && !g.precedesRequest(revocation, now, wallTime) {
+			latest = g
+		}
+	}
+	return slices.Contains(latest.GrantedKinds, kind) && !latest.HasExpired(now) && policy.allowsFloor(latest, t.FindSilence(policy, userID, now))
 }
 
 // ListInvertedSilences returns the silences of origin, which must be this server, that only earlier liftings have ended. It omits a user who

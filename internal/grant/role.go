@@ -26,6 +26,11 @@ func (p *Policy) hasAuthority(g *Grant) bool {
 	return p.Moderators[g.Body.Sender] && !p.HasLostGrants(g.Body.Sender, g.Body.ControlParents)
 }
 
+// allowsFloor reports whether floor gives the right to send despite silence, which may be nil.
+func (p *Policy) allowsFloor(floor, silence *Grant) bool {
+	return p.hasAuthority(floor) && (silence == nil || floor.follows(silence) && p.mayOverrideSilence(floor))
+}
+
 // DeriveStage returns the role and the hand of a membership of userID, whose entry has the hand_raised_at_us handUs.
 //
 // The floor and the lifting of a silence end for good with their sender's demotion or ban. Other revocations and silences outlast their
@@ -45,7 +50,7 @@ func (t *Table) DeriveStage(policy *Policy, userID string, handUs int64, now ela
 		stage.HandRaisedAtUs = 0
 	}
 	switch {
-	case floor != nil && policy.hasAuthority(floor) && (silence == nil || floor.follows(silence) && policy.mayOverrideSilence(floor)):
+	case floor != nil && policy.allowsFloor(floor, silence):
 		stage.Role = pb.StageRole_STAGE_ROLE_FLOOR
 	case silence != nil:
 		stage.Role = pb.StageRole_STAGE_ROLE_SILENCED

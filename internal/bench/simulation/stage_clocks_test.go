@@ -100,6 +100,38 @@ func newLaterRightRequest(conflict stageConflict) func(stageFixture, *client.Ser
 	}
 }
 
+// Servers A and C have right clocks and stay connected. A repair of the restriction would have a greater stamp than the floor of server C.
+func TestEarlierFloorFromAFastClockEndsNoLaterFloor(t *testing.T) {
+	t.Parallel()
+	const duration = 3 * limits.ConvergenceTimeout
+	for _, name := range []string{"floor and silence", "floor and revocation"} {
+		t.Run(name, func(t *testing.T) {
+			conflict := stageConflicts[name]
+			simulateStage(t, conflict.sendLevel, func(f stageFixture) {
+				guests, userID := newGuestFixture(f.fixture), f.formatUserID(serverA, "resident")
+				clerk, deputy := guests.addModerator(serverB, "clerk"), guests.addModerator(serverC, "deputy")
+				resident, observer := f.join(serverA, "resident"), f.join(serverB, "b")
+				time.Sleep(time.Second)
+				f.requireNoError(f.Servers[serverB].SetClockOffset(time.Hour))
+				f.cutServer(serverB)
+				f.requireNoError(conflict.permit(f, clerk, userID))
+				time.Sleep(time.Second)
+				f.requireNoError(conflict.restrict(f, f.chair, userID))
+				time.Sleep(time.Second)
+				expiresAt := time.Now().Add(duration)
+				f.requireNoError(newFloorRequest(duration)(f, deputy, userID))
+				f.Network.HealAll()
+				time.Sleep(limits.ConvergenceTimeout)
+				f.requireNoError(verifyRole(resident, roleFloor, resident, observer)())
+				// The restriction applies again at the expiry, although server C revokes nothing.
+				f.Servers[serverC].Crash()
+				time.Sleep(time.Until(expiresAt) + 2*time.Second)
+				f.requireNoError(verifyRole(resident, conflict.restrictedRole, resident, observer)())
+			})
+		})
+	}
+}
+
 // Server A revokes its own floor at the expiry, which is after the other floor.
 func TestExpiryOfAFloorEndsNoLaterFloorAcrossACut(t *testing.T) {
 	simulateStageConflict(t, stageConflict{sendLevel: "50"}, 0, func(f stageFixture, clerk *client.Services, userID string) pb.StageRole {

@@ -62,7 +62,8 @@ func (s *Stage) repairInversions() {
 	hasCapacity := func(inversion grant.Inversion) bool {
 		return s.grants.HasCapacity(inversion.Restriction.Body.Sender, false, false)
 	}
-	for _, inversion := range s.grants.ListInvertedFloors(r.table.ServerName, now, wallTime) {
+	invertedFloors, hasOmittedFloor := s.grants.ListInvertedFloors(&s.getPolicy().Policy, r.table.ServerName, now, wallTime)
+	for _, inversion := range invertedFloors {
 		isRepaired = (!hasCapacity(inversion) || s.revokeFloor(inversion.Winner, inversion.Restriction, inversion.Restriction.Body.Sender)) && isRepaired
 	}
 	if !r.Control.IsBusy() {
@@ -70,5 +71,5 @@ func (s *Stage) repairInversions() {
 			isRepaired = s.repeatSilence(inversion.Restriction, inversion.Winner) && isRepaired
 		}
 	}
-	s.mayHaveInversion = !isRepaired
+	s.mayHaveInversion = !isRepaired || hasOmittedFloor
 }
