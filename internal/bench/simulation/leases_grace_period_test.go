@@ -176,6 +176,26 @@ func TestSeriesOfPausesHidesASilentMemberFromTheDevicesOfItsServer(t *testing.T)
 	})
 }
 
+// P6: between the pauses, the server runs for long enough to find the leases overdue. The device returns after 2 s of running time.
+func TestSecondLongPauseHidesNoLiveMember(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		near, distant := f.join(serverA, "near"), f.join(serverA, "distant")
+		f.waitUntil(10*time.Second, f.verifyCall(near, distant))
+		f.Network.Cut("distant", f.Servers[serverA].Name)
+		f.pauseServer(serverA, 50*time.Second)
+		time.Sleep(500 * time.Millisecond)
+		f.pauseServer(serverA, 10*time.Second)
+		time.Sleep(1500 * time.Millisecond)
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		f.requireNoError(f.verifyCall(near, distant)())
+		f.requireSameMembership(near, distant)
+		if count := near.countChanges(client.MemberRemoved, "distant"); count != 0 {
+			f.Errorf("near removed the live device %d times, expected 0", count)
+		}
+	})
+}
+
 func TestNewJoinsDoNotExtendTheGracePeriodOfAReadyServer(t *testing.T) {
 	simulateRoom(t, 2, func(f *fixture) {
 		b := f.join(serverB, "b")

@@ -17,7 +17,7 @@ import (
 
 // roomAbsences has the absent memberships of one room.
 type roomAbsences struct {
-	// members has the time at which each became absent.
+	// members has the time at which each became absent, advanced by skipLongStall.
 	members map[*membership]clock.Time
 	// statedAt is when the room's own origin last got new roster.Absences.
 	statedAt clock.Time
@@ -27,6 +27,7 @@ type roomAbsences struct {
 // marks the membership absent. No rate limit applies to these leaves.
 func (m *Machine) FireLeases() {
 	m.DecideResumes()
+	m.skipLongStall()
 	for due, ok := m.leases.PopDue(m.now); ok; due, ok = m.leases.PopDue(m.now) {
 		isRestored := m.applyLossCredit(due)
 		if isRestored {
@@ -38,10 +39,10 @@ func (m *Machine) FireLeases() {
 		m.absences[due.room].members[due] = m.now
 		m.markDirty(due.room)
 	}
-	if !m.hasFiredLeases {
-		m.hasFiredLeases, m.edgesSettleAt = true, m.now.Add(edgeSettleDelay)
+	if m.leasesFiredAt == 0 {
+		m.edgesSettleAt = m.now.Add(edgeSettleDelay)
 	}
-	if len(m.absences) == 0 {
+	if m.leasesFiredAt = m.now; len(m.absences) == 0 {
 		return
 	}
 	m.fireDueLeases()
@@ -53,6 +54,20 @@ func (m *Machine) FireLeases() {
 		for member := range absences.members {
 			if !member.isAwaitingLogStatus && !m.hasRecentKeepAlive(member) && !m.isProbed(member) && !m.awaitsThrottledDial(member) {
 				m.expireMembership(member)
+			}
+		}
+	}
+}
+
+// maxCountedStall is the most that one stall adds to an absence. A member that became absent just before it keeps limits.ResumeGrace (P6).
+const maxCountedStall = limits.GracePeriod - limits.ResumeGrace
+
+// skipLongStall removes from each absence the part of the time since the last FireLeases that exceeds maxCountedStall.
+func (m *Machine) skipLongStall() {
+	if skipped := m.now.Sub(m.leasesFiredAt) - maxCountedStall; skipped > 0 {
+		for _, absences := range m.absences {
+			for member, absentAt := range absences.members {
+				absences.members[member] = absentAt.Add(skipped)
 			}
 		}
 	}

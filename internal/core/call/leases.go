@@ -36,8 +36,9 @@ type leaseReplication struct {
 	// nodeLostAt is the last loss of a node. The leases that were running then get limits.LossCredit.
 	nodeLostAt clock.Time
 	// edgesSettleAt is edgeSettleDelay after the first FireLeases, or after the last resume by an edge.
-	edgesSettleAt  clock.Time
-	hasFiredLeases bool
+	edgesSettleAt clock.Time
+	// leasesFiredAt is the last FireLeases, or zero.
+	leasesFiredAt clock.Time
 	// interruptedKeepAlives has the argument of ContinueLeases.
 	interruptedKeepAlives map[event.MembershipID]clock.Time
 }
