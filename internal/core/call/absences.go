@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -27,7 +28,7 @@ type roomAbsences struct {
 // marks the membership absent. No rate limit applies to these leaves.
 func (m *Machine) FireLeases() {
 	m.DecideResumes()
-	m.skipLongStall()
+	skipLongStall(m.absences, m.now.Sub(m.leasesFiredAt))
 	for due, ok := m.leases.PopDue(m.now); ok; due, ok = m.leases.PopDue(m.now) {
 		isRestored := m.applyLossCredit(due)
 		if isRestored {
@@ -62,10 +63,10 @@ func (m *Machine) FireLeases() {
 // maxCountedStall is the most that one stall adds to an absence. A member that became absent just before it keeps limits.ResumeGrace (P6).
 const maxCountedStall = limits.GracePeriod - limits.ResumeGrace
 
-// skipLongStall removes from each absence the part of the time since the last FireLeases that exceeds maxCountedStall.
-func (m *Machine) skipLongStall() {
-	if skipped := m.now.Sub(m.leasesFiredAt) - maxCountedStall; skipped > 0 {
-		for _, absences := range m.absences {
+// skipLongStall removes from each absence the part of gap, the time between two finalisations, that exceeds maxCountedStall.
+func skipLongStall(absencesByRoom map[*Room]*roomAbsences, gap time.Duration) {
+	if skipped := gap - maxCountedStall; skipped > 0 {
+		for _, absences := range absencesByRoom {
 			for member, absentAt := range absences.members {
 				absences.members[member] = absentAt.Add(skipped)
 			}

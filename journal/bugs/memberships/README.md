@@ -54,3 +54,4 @@
 - [Servers disagreed on the members of a peer that renewed only its other rooms](renewals-omit-a-loading-room.md)
 - [After a disk loss, a server listed a leaver whose home server had lost the leave too](wiped-peer-lists-a-lost-leaver.md)
 - [A series of pauses kept a silent member on the devices of its server](pauses-keep-a-silent-member-on-devices.md)
+- [A second long pause hid live members from the devices](second-pause-hides-live-members.md)

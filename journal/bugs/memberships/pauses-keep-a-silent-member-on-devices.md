@@ -9,6 +9,6 @@
 **Fix.** An overdue member is hidden from the devices too once it has been silent for 55 s and absent for 9 s. Its membership remains (P6), and a keep-alive shows it again.
 Counting the room's grace from the first period of a series was rejected: one silent device would then make a later long pause hide every member.
 
-**Cost.** If a server is paused for over 55 s, and again for 9 s before it has read a live member's keep-alive, its devices drop that member with `ENTRY_EXPIRED` until it has. The API and the other servers already did.
+**Cost.** If a server is paused for over 55 s, and again for 9 s before it has read a live member's keep-alive, its devices drop that member with `ENTRY_EXPIRED` until it has. The API and the other servers already did. [That now takes more pauses](second-pause-hides-live-members.md).
 
 **Test.** `TestSeriesOfPausesHidesASilentMemberFromTheDevicesOfItsServer`.

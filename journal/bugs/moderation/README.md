@@ -80,3 +80,4 @@
 - [A repeated removal was refused because it had taken effect](repetition-is-refused-for-its-own-effect.md)
 - [After an outage, a ring was reported as delivered and never shown](ring-lost-after-an-outage.md)
 - [After an outage, the chair's list lacked a raised hand](hand-list-stale-after-an-outage.md)
+- [The repair of a restriction ended a later floor](repair-ends-a-later-floor.md)

@@ -49,3 +49,4 @@
 | [locks-and-hardening-review](locks-and-hardening-review.md) | Review of the operator's file locks, and of honest servers under the defences against malicious peers |
 | [checker-and-hands-review](checker-and-hands-review.md) | Review of the changes of the checker and of existing tests, starts on a failing disk, and hands after an outage |
 | [sdk-queue-and-clock-review](sdk-queue-and-clock-review.md) | The SDKs' update queue, clock steps in Node and Chromium, key requests across a cut, and the burst rate on a healthy host |
+| [restrictions-and-pauses-review](restrictions-and-pauses-review.md) | Review of restrictions under wrong clocks, of pauses, lease fetches and the replay, and a town hall through an upgrade and a rollback |
