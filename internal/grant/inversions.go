@@ -60,8 +60,8 @@ func (t *Table) hasLaterFloor(policy *Policy, userID string, revocation *Grant, 
 }
 
 // ListInvertedSilences returns the silences of origin, which must be this server, that only earlier liftings have ended. It omits a user who
-// has the floor, which the repeated silence would hide.
-func (t *Table) ListInvertedSilences(policy *Policy, origin string, now elapsed.Time, wallTime time.Time) (inversions []Inversion) {
+// has the floor, which the repeated silence would hide, and then sets hasOmitted.
+func (t *Table) ListInvertedSilences(policy *Policy, origin string, now elapsed.Time, wallTime time.Time) (inversions []Inversion, hasOmitted bool) {
 	for userID, listed := range t.silences {
 		var silence, winner *Grant
 		for _, g := range listed {
@@ -84,9 +84,13 @@ func (t *Table) ListInvertedSilences(policy *Policy, origin string, now elapsed.
 				winner = g
 			}
 		}
-		if winner != nil && t.FindSilence(policy, userID, now) == nil && t.FindGranted(pb.GrantKind_GRANT_KIND_FLOOR, userID, now) == nil {
+		switch {
+		case winner == nil || t.FindSilence(policy, userID, now) != nil:
+		case t.FindGranted(pb.GrantKind_GRANT_KIND_FLOOR, userID, now) != nil:
+			hasOmitted = true
+		default:
 			inversions = append(inversions, Inversion{silence, winner})
 		}
 	}
-	return inversions
+	return inversions, hasOmitted
 }

@@ -101,12 +101,11 @@ func newLaterRightRequest(conflict stageConflict) func(stageFixture, *client.Ser
 }
 
 // Servers A and C have right clocks and stay connected. A repair of the restriction would have a greater stamp than the floor of server C.
-func TestEarlierFloorFromAFastClockEndsNoLaterFloor(t *testing.T) {
+func TestEarlierRightFromAFastClockEndsNoLaterFloor(t *testing.T) {
 	t.Parallel()
 	const duration = 3 * limits.ConvergenceTimeout
-	for _, name := range []string{"floor and silence", "floor and revocation"} {
+	for name, conflict := range stageConflicts {
 		t.Run(name, func(t *testing.T) {
-			conflict := stageConflicts[name]
 			simulateStage(t, conflict.sendLevel, func(f stageFixture) {
 				guests, userID := newGuestFixture(f.fixture), f.formatUserID(serverA, "resident")
 				clerk, deputy := guests.addModerator(serverB, "clerk"), guests.addModerator(serverC, "deputy")

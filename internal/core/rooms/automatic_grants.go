@@ -67,9 +67,11 @@ func (s *Stage) repairInversions() {
 		isRepaired = (!hasCapacity(inversion) || s.revokeFloor(inversion.Winner, inversion.Restriction, inversion.Restriction.Body.Sender)) && isRepaired
 	}
 	if !r.Control.IsBusy() {
-		for _, inversion := range s.grants.ListInvertedSilences(&s.getPolicy().Policy, r.table.ServerName, now, wallTime) {
+		invertedSilences, hasOmittedSilence := s.grants.ListInvertedSilences(&s.getPolicy().Policy, r.table.ServerName, now, wallTime)
+		for _, inversion := range invertedSilences {
 			isRepaired = s.repeatSilence(inversion.Restriction, inversion.Winner) && isRepaired
 		}
+		isRepaired = isRepaired && !hasOmittedSilence
 	}
 	s.mayHaveInversion = !isRepaired || hasOmittedFloor
 }

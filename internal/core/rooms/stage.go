@@ -35,7 +35,7 @@ type Stage struct {
 	isSuspended bool
 	// awaitsParents is set if a role may depend on a control parent of a grant that the graph lacks.
 	awaitsParents bool
-	// mayHaveInversion is set if a grant has been added, or the policy has changed, since repairInversions.
+	// mayHaveInversion is set if a grant has been added, or the policy has changed, since repairInversions, or if that has left an inversion.
 	mayHaveInversion bool
 	// nextExpiryAt is zero if no grant will expire.
 	nextExpiryAt elapsed.Time

@@ -8,7 +8,8 @@ After the heal the user had no floor on any server, although the last two server
 **Cause.** The repair has the stamp after that of the earliest floor, and so also overrode the third server's.
 
 **Fix.** The repair waits while the user would have the floor without the grants that precede the restriction. It follows when that floor ends, also if its server is down.
+The repair of a silence against an earlier lifting already waited for a floor, but missed such an expiry, as the simulation showed. It now follows it too.
 
 **Cost.** Meanwhile each batch of that room scans the floors. If the restriction's server lacks the later floor, [that still loses](../../../test/known-issues/slow-clock-loses-a-later-floor).
 
-**Test.** `TestEarlierFloorFromAFastClockEndsNoLaterFloor`.
+**Test.** `TestEarlierRightFromAFastClockEndsNoLaterFloor`.

@@ -29,6 +29,5 @@ The random driver of [the rights campaign](rights-campaign.md) had stopped compa
 
 ## Leads
 
-- An earlier lifting from a fast clock is not repaired while its user has a floor. If that floor expires while its server is down, nothing repeats the check before the next grant.
 - A lock keeps no recent leaver of a server of release 0.4 whose clock is over a minute ahead. It used to keep them, and the earlier ones too.
 - A hidden member causes a rotation. That was not measured in a large call.
