@@ -12,6 +12,7 @@ A model that wrote none of these changes read them, and ran real processes on si
 | A town hall on four servers: a rolling upgrade from 0.4, backups of both releases, each disk wiped in turn, a rollback with the same restores, and a second upgrade | After each step, up to 96 bans, silences, liftings, admissions, removals, links, suspensions and invitations, from before, during and after the upgrade. One device kept its membership throughout |
 | The same with a server of three nodes, without the restores of backups | The same |
 | Two seeds of 40 rounds of suspensions and reinstatements of 24 users. Each round ends with a restart, wipe or restore, on either release, with a clock that is up to 10 minutes wrong | `ListDenials` has each user's last decision |
+| The later floor again, after the fix, with the fast server and the third on release 0.4 | All three servers agree on the role that the last request gives |
 | 16 rooms with stages on five servers: 910 requests, and 16 cuts and kills | The rules of the random driver |
 | Pauses of 2, 9.5, 20, 30 and 60 s, with 5 ms to 1 s between them | Eight live devices never dropped each other |
 | Three voters and three nodes that only serve devices, one of each on release 0.4. Two losses of the majority, with a restart and a pause of a node in the first | No live member was removed, and no silent one stayed |
