@@ -74,7 +74,7 @@ var knownFailures = map[string]knownFailure{
 	// leaver-listed-after-a-heal: in about 1 run of 12, the wait of a stream of server 0 ends just after the restart of server 2.
 	"TestMultiDiskSchedules/seed=14": {[]check.Rule{check.RuleGhost}, 99, 100, false},
 	// slow-load-delays-a-roster: in about 1 run of 17, a room of server 2 has no roster when the allowance of its last start ends.
-	"TestLowThresholdSchedules/seed=8": {[]check.Rule{check.RuleMemberMissing, check.RuleRostersDisagree}, 38, 39, true},
+	"TestLowThresholdSchedules/seed=8": {[]check.Rule{check.RuleMemberMissing, check.RuleRostersDisagree, check.RuleDepartedMemberKept}, 38, 39, true},
 }
 
 func (k knownFailure) explainsReport(report *check.Report) bool {

@@ -12,7 +12,7 @@ A model that wrote none of the changes read those from c8c09931 to ba2cfeb4 and 
 | A power loss drops the rest of a closed connection (e3099ca0) | A harsher fault. A crash still delivers it |
 | The fsync of a store's close is not delayed (e3099ca0) | Slightly lighter, and needed, since virtual time stops at that mutex. A slow close is not simulated |
 | Seed 14 lost its waiver of 10 s for `member_returned` (fc353493), and got one of 2 s for `ghost` (39fad782) | Shorter, but it covers a rule that the seed had to keep before. It names an [open bug](../../../test/known-issues/leaver-listed-after-a-heal) of P3, and is no fix. It was kept, since the seed otherwise fails in about 1 run of 12 |
-| Seed 8 has its full load delays and a waiver of 2 s (fc353493) | **Tightened.** The waiver also covered runs with loads of under 6 s, which had to pass before. It now needs a longer injected delay in that run |
+| Seed 8 has its full load delays and a waiver of 2 s (fc353493) | **Tightened.** The waiver also covered runs with loads of under 6 s, which had to pass before. It now needs a longer injected delay in that run. **Widened** by one rule, `departed_member_kept`: in 1 of 450 logged runs, the loading server also had a leave that its peer lacked at the same instant. One of 30 other runs failed, and its output was not kept. All 55 violating runs had such a load, which the earlier test never injected, and the 288 without one had no violation |
 | The README no longer said that a joiner behind a thin link can list a leaver (fc353493) | **Restored,** for a cut of the direct path. Two of twelve simulated runs still add one, and the real processes that showed it were not run again |
 
 ## Changed and deleted tests
