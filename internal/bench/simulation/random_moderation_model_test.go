@@ -60,6 +60,8 @@ type roomRequest struct {
 	err                error
 	// side is that of the sender's server if a partition lasted from sentAt to answeredAt, and else 0.
 	side int
+	// isRepeatedKick is set if an earlier kick had the same sender and target, and was not refused for good.
+	isRepeatedKick bool
 }
 
 func (r *roomRequest) String() string {
@@ -176,9 +178,20 @@ func (round requestRound) isRevoked(r *roomRequest) bool {
 	return revoker.kind >= requestKick && r.isAcrossPartitionFrom(revoker) && round.isBinding(revoker) && r.isForbiddenIn(revoker.applyTo(round.before))
 }
 
+// isKickOfBannedUser reports whether r is a kick whose target was banned before it, with no unban in the round. It lifts no ban, and
+// is acknowledged only as the repetition of a kick that is still in force.
+func (round requestRound) isKickOfBannedUser(r *roomRequest) bool {
+	isUnban := func(other *roomRequest) bool { return other.key == r.key && other.kind == requestUnban }
+	isEarlierBan := func(other *roomRequest) bool {
+		return other.key == r.key && other.kind == requestBan && other.isAncestorOf(r) && round.isBinding(other)
+	}
+	return r.kind == requestKick && !slices.ContainsFunc(round.requests, isUnban) &&
+		(round.before[r.key] == memberBanned || slices.ContainsFunc(round.requests, isEarlierBan))
+}
+
 // listAllowedValues returns the values that key may have after the round.
 func (round requestRound) listAllowedValues(key string) (values []int64) {
-	writes := slices.DeleteFunc(slices.Clone(round.requests), func(r *roomRequest) bool { return r.key != key })
+	writes := slices.DeleteFunc(slices.Clone(round.requests), func(r *roomRequest) bool { return r.key != key || round.isKickOfBannedUser(r) })
 	if !slices.ContainsFunc(writes, round.isBinding) {
 		values = append(values, round.before[key])
 	}
@@ -204,6 +217,9 @@ func (round requestRound) verify(after roomValues) error {
 	for _, r := range round.requests {
 		if r.err == nil && r.isForbiddenIn(round.before) && !r.isRepeatedLevel(round.before) && len(round.listPermissionChanges(r)) == 0 {
 			return fmt.Errorf("a forbidden request was acknowledged: %v", r)
+		}
+		if r.err == nil && round.isKickOfBannedUser(r) && !r.isRepeatedKick {
+			return fmt.Errorf("a kick of a banned user was acknowledged, although it repeats none: %v", r)
 		}
 	}
 	for key, value := range after {
@@ -259,5 +275,37 @@ func TestModerationModelRefusesLostAndRevokedRequests(t *testing.T) {
 	forbidden := requestRound{before: before, requests: []*roomRequest{newRequest(0, requestBan, member, moderator, 0)}}
 	if forbidden.verify(nil) == nil {
 		t.Error("the model accepts the acknowledgement of a ban by a member of level 0")
+	}
+}
+
+func TestModerationModelRefusesAKickThatLiftsABan(t *testing.T) {
+	creator, member := roomUser{serverA, creatorName, "creator"}, roomUser{serverB, "member", "member"}
+	key := member.getMemberKey()
+	newRequest := func(kind requestKind, second int64) *roomRequest {
+		r := newRoomRequest(kind, creator, member, 0)
+		r.sentAt, r.answeredAt = time.Unix(second, 0), time.Unix(second, 0)
+		return r
+	}
+	ban, unban := newRequest(requestBan, 1), newRequest(requestUnban, 1)
+	firstKick, repeatedKick, failedKick := newRequest(requestKick, 2), newRequest(requestKick, 2), newRequest(requestKick, 2)
+	repeatedKick.isRepeatedKick, failedKick.err = true, errors.New("banned already")
+	for name, test := range map[string]struct {
+		before   int64
+		requests []*roomRequest
+		allowed  []int64
+	}{
+		"a repetition after an earlier round's ban": {memberBanned, []*roomRequest{repeatedKick}, []int64{memberBanned}},
+		"a repetition after this round's ban":       {memberJoined, []*roomRequest{ban, repeatedKick}, []int64{memberBanned}},
+		"a repetition after an unban":               {memberBanned, []*roomRequest{unban, repeatedKick}, []int64{memberAbsent}},
+		"a repetition after a join":                 {memberJoined, []*roomRequest{repeatedKick}, []int64{memberAbsent}},
+		"a failed kick of a banned user":            {memberBanned, []*roomRequest{failedKick}, []int64{memberBanned}},
+		"a first kick of a banned user":             {memberBanned, []*roomRequest{firstKick}, nil},
+	} {
+		round := requestRound{before: roomValues{key: test.before}, requests: test.requests}
+		for _, value := range []int64{memberAbsent, memberInvited, memberJoined, memberBanned} {
+			if err := round.verify(roomValues{key: value}); (err == nil) != slices.Contains(test.allowed, value) {
+				t.Errorf("%s: the membership %d has the error %v, expected none only for %v", name, value, err, test.allowed)
+			}
+		}
 	}
 }

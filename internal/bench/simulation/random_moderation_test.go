@@ -29,6 +29,8 @@ type moderatedHistory struct {
 	state       roomValues
 	devices     map[roomUser]*device
 	deviceCount int
+	// judgedRequests has the requests of all finished rounds, except those that were refused for good.
+	judgedRequests []*roomRequest
 	// hasDiskFaults adds the rounds of runDiskLoss and runDiskFault.
 	hasDiskFaults bool
 	// trace is printed after a failure.
@@ -167,6 +169,13 @@ func (h *moderatedHistory) finishRound(requests []*roomRequest) {
 	round := requestRound{before: h.state, requests: slices.DeleteFunc(requests, func(r *roomRequest) bool {
 		return r.err != nil && slices.Contains([]connect.Code{connect.CodePermissionDenied, connect.CodeNotFound}, connect.CodeOf(r.err))
 	})}
+	h.judgedRequests = append(h.judgedRequests, round.requests...)
+	for _, r := range round.requests {
+		r.isRepeatedKick = r.kind == requestKick && slices.ContainsFunc(h.judgedRequests, func(other *roomRequest) bool {
+			return other.kind == requestKick && other.sender == r.sender && other.target == r.target && other.sentAt.Before(r.sentAt) &&
+				connect.CodeOf(other.err) != connect.CodeInvalidArgument
+		})
+	}
 	var err error
 	h.state, err = h.readState(h.users[0])
 	h.requireNoError(err)
