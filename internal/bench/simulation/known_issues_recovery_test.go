@@ -218,3 +218,28 @@ func TestRestoreOfALongHistoryMutesNoDevice(t *testing.T) {
 		}
 	})
 }
+
+// P3: the roster of server A drops b for a ban, and A loses its disk before any other server has that ban.
+func TestLostBanReturnsNoMemberToARoster(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b))
+		time.Sleep(limits.GracePeriod)
+		f.requireNoError(f.Servers[serverA].CopyData(0))
+		f.cutServer(serverA)
+		f.banUser(b)
+		if slices.Contains(f.listWatchedDevices(serverA), "b") {
+			f.Fatal("server A lists b after the ban, before its disk loss")
+		}
+		changeDisk := restoreFirstCopy
+		if *omitsTrigger {
+			changeDisk = nil
+		}
+		f.restartServer(serverA, changeDisk)
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		if slices.Contains(f.listWatchedDevices(serverA), "b") {
+			f.Error("server A lists the banned member again")
+		}
+	})
+}

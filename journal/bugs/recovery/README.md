@@ -57,3 +57,4 @@
 - [A disk error during the first load ended the process](failing-disk-ends-a-start.md)
 - [A lost suspension undid a saved reinstatement that was lost too](lost-suspension-undoes-a-reinstatement.md)
 - [The leader of several nodes held its whole restore in memory](restore-outruns-its-commits.md)
+- [A roster listed a member again after the loss of an unsaved ban](lost-ban-returns-a-member.md)
