@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -60,8 +62,10 @@ type roomRequest struct {
 	err                error
 	// side is that of the sender's server if a partition lasted from sentAt to answeredAt, and else 0.
 	side int
-	// isRepeatedKick is set if an earlier kick had the same sender and target, and was not refused for good.
-	isRepeatedKick bool
+	// isUnsaved is set if the answer was "in force here, not saved yet", for which err is nil.
+	isUnsaved bool
+	// isRepetition is the result of mayRepeatPendingWrite.
+	isRepetition bool
 }
 
 func (r *roomRequest) String() string {
@@ -137,6 +141,19 @@ func (r *roomRequest) isRepeatedLevel(state roomValues) bool {
 	return r.kind == requestLevel && r.value == state[r.key] && state[r.sender.getMemberKey()] == memberJoined && state[r.sender.getLevelKey()] >= moderatorLevel
 }
 
+// mayRepeatPendingWrite reports whether history has the same restriction as r, which may have been written, and had no success before r was sent.
+func (r *roomRequest) mayRepeatPendingWrite(history []*roomRequest) bool {
+	earlier := slices.DeleteFunc(slices.Clone(history), func(other *roomRequest) bool {
+		return other.kind != r.kind || other.sender != r.sender || other.key != r.key || other.value != r.value || !other.sentAt.Before(r.sentAt)
+	})
+	isRestriction := r.kind >= requestKick && (r.kind != requestJoinRule || r.value == ruleInvite)
+	return isRestriction && slices.ContainsFunc(earlier, func(write *roomRequest) bool {
+		return connect.CodeOf(write.err) != connect.CodeInvalidArgument && !slices.ContainsFunc(earlier, func(success *roomRequest) bool {
+			return success.err == nil && !success.isUnsaved && !success.sentAt.Before(write.sentAt) && success.answeredAt.Before(r.sentAt)
+		})
+	})
+}
+
 // mayBeForbidden reports whether r is forbidden in state, or after any subsequence of changes.
 func (r *roomRequest) mayBeForbidden(state roomValues, changes []*roomRequest) bool {
 	if len(changes) == 0 {
@@ -189,6 +206,14 @@ func (round requestRound) isKickOfBannedUser(r *roomRequest) bool {
 		(round.before[r.key] == memberBanned || slices.ContainsFunc(round.requests, isEarlierBan))
 }
 
+// mayLackWrite reports whether r is a repetition that may have had nothing left to change. Such a request needs no permission.
+func (round requestRound) mayLackWrite(r *roomRequest) bool {
+	isInForce := func(value int64) bool { return value == r.value || r.kind == requestKick && value == memberBanned }
+	return r.isRepetition && (isInForce(round.before[r.key]) || slices.ContainsFunc(round.requests, func(other *roomRequest) bool {
+		return other != r && other.key == r.key && isInForce(other.value) && other.sentAt.Before(r.answeredAt)
+	}))
+}
+
 // listAllowedValues returns the values that key may have after the round.
 func (round requestRound) listAllowedValues(key string) (values []int64) {
 	writes := slices.DeleteFunc(slices.Clone(round.requests), func(r *roomRequest) bool { return r.key != key || round.isKickOfBannedUser(r) })
@@ -215,10 +240,10 @@ func (round requestRound) listAllowedValues(key string) (values []int64) {
 // verify checks the acknowledgements, and the state after the round, which must have every key.
 func (round requestRound) verify(after roomValues) error {
 	for _, r := range round.requests {
-		if r.err == nil && r.isForbiddenIn(round.before) && !r.isRepeatedLevel(round.before) && len(round.listPermissionChanges(r)) == 0 {
+		if r.err == nil && r.isForbiddenIn(round.before) && !r.isRepeatedLevel(round.before) && !round.mayLackWrite(r) && len(round.listPermissionChanges(r)) == 0 {
 			return fmt.Errorf("a forbidden request was acknowledged: %v", r)
 		}
-		if r.err == nil && round.isKickOfBannedUser(r) && !r.isRepeatedKick {
+		if r.err == nil && round.isKickOfBannedUser(r) && !r.isRepetition {
 			return fmt.Errorf("a kick of a banned user was acknowledged, although it repeats none: %v", r)
 		}
 	}
@@ -288,7 +313,7 @@ func TestModerationModelRefusesAKickThatLiftsABan(t *testing.T) {
 	}
 	ban, unban := newRequest(requestBan, 1), newRequest(requestUnban, 1)
 	firstKick, repeatedKick, failedKick := newRequest(requestKick, 2), newRequest(requestKick, 2), newRequest(requestKick, 2)
-	repeatedKick.isRepeatedKick, failedKick.err = true, errors.New("banned already")
+	repeatedKick.isRepetition, failedKick.err = true, errors.New("banned already")
 	for name, test := range map[string]struct {
 		before   int64
 		requests []*roomRequest
@@ -306,6 +331,33 @@ func TestModerationModelRefusesAKickThatLiftsABan(t *testing.T) {
 			if err := round.verify(roomValues{key: value}); (err == nil) != slices.Contains(test.allowed, value) {
 				t.Errorf("%s: the membership %d has the error %v, expected none only for %v", name, value, err, test.allowed)
 			}
+		}
+	}
+}
+
+func TestModerationModelWaivesThePermissionOnlyOfAnUnsavedBanInForce(t *testing.T) {
+	departed, target := roomUser{serverA, "departed", "departed"}, roomUser{serverB, "target", "target"}
+	newBan := func(second int64, isUnsaved bool) *roomRequest {
+		r := newRoomRequest(requestBan, departed, target, 0)
+		r.sentAt, r.answeredAt, r.isUnsaved = time.Unix(second, 0), time.Unix(second, 0), isUnsaved
+		return r
+	}
+	for name, test := range map[string]struct {
+		history    []*roomRequest
+		membership int64
+		isAccepted bool
+	}{
+		"an unsaved ban in force":      {[]*roomRequest{newBan(1, true)}, memberBanned, true},
+		"an unsaved ban that is gone":  {[]*roomRequest{newBan(1, true)}, memberJoined, false},
+		"a saved ban":                  {[]*roomRequest{newBan(1, false)}, memberBanned, false},
+		"a ban whose repetition saved": {[]*roomRequest{newBan(1, true), newBan(2, false)}, memberBanned, false},
+		"no earlier ban":               {nil, memberBanned, false},
+	} {
+		ban := newBan(3, false)
+		ban.isRepetition = ban.mayRepeatPendingWrite(test.history)
+		round := requestRound{before: roomValues{ban.key: test.membership}, requests: []*roomRequest{ban}}
+		if err := round.verify(nil); (err == nil) != test.isAccepted {
+			t.Errorf("%s: the ban by a user outside the room has the error %v, expected its acceptance: %t", name, err, test.isAccepted)
 		}
 	}
 }

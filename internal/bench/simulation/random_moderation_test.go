@@ -86,6 +86,7 @@ func (h *moderatedHistory) sendRequest(r *roomRequest) {
 	ctx, cancel := context.WithTimeout(h.Context(), 15*time.Second)
 	defer cancel()
 	rooms, roomID, userID := h.newRoomClient(r.sender.server, r.sender.name), h.roomID, r.target.id
+	var response interface{ GetReceipt() *pb.Receipt }
 	r.sentAt = time.Now()
 	switch r.kind {
 	case requestUnban:
@@ -97,15 +98,16 @@ func (h *moderatedHistory) sendRequest(r *roomRequest) {
 	case requestLeave:
 		_, r.err = rooms.LeaveRoom(ctx, &pb.LeaveRoomRequest{RoomId: roomID})
 	case requestKick:
-		_, r.err = rooms.KickUser(ctx, &pb.KickUserRequest{RoomId: roomID, UserId: userID})
+		response, r.err = rooms.KickUser(ctx, &pb.KickUserRequest{RoomId: roomID, UserId: userID})
 	case requestBan:
-		_, r.err = rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: roomID, UserId: userID})
+		response, r.err = rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: roomID, UserId: userID})
 	case requestLevel:
-		_, r.err = rooms.SetPowerLevel(ctx, &pb.SetPowerLevelRequest{RoomId: roomID, UserId: userID, Level: r.value})
+		response, r.err = rooms.SetPowerLevel(ctx, &pb.SetPowerLevelRequest{RoomId: roomID, UserId: userID, Level: r.value})
 	case requestJoinRule:
-		_, r.err = rooms.SetJoinRule(ctx, &pb.SetJoinRuleRequest{RoomId: roomID, JoinRule: pb.JoinRule(r.value)})
+		response, r.err = rooms.SetJoinRule(ctx, &pb.SetJoinRuleRequest{RoomId: roomID, JoinRule: pb.JoinRule(r.value)})
 	}
 	r.answeredAt = time.Now()
+	r.isUnsaved = response != nil && len(response.GetReceipt().GetMissingMirrors()) > 0
 }
 
 // startRequests sends each request at a random time within spread, and returns a function that waits for the answers.
@@ -171,10 +173,7 @@ func (h *moderatedHistory) finishRound(requests []*roomRequest) {
 	})}
 	h.judgedRequests = append(h.judgedRequests, round.requests...)
 	for _, r := range round.requests {
-		r.isRepeatedKick = r.kind == requestKick && slices.ContainsFunc(h.judgedRequests, func(other *roomRequest) bool {
-			return other.kind == requestKick && other.sender == r.sender && other.target == r.target && other.sentAt.Before(r.sentAt) &&
-				connect.CodeOf(other.err) != connect.CodeInvalidArgument
-		})
+		r.isRepetition = r.mayRepeatPendingWrite(h.judgedRequests)
 	}
 	var err error
 	h.state, err = h.readState(h.users[0])

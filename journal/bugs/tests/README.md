@@ -21,4 +21,4 @@
 - [A test's unsaved uses sometimes reached a mirror](unsaved-uses-reach-a-mirror.md)
 - [The checker demanded an addition that a leave had superseded](checker-demands-a-superseded-addition.md)
 - [The simulation and the checker kept copies that a fault had destroyed](simulated-losses-keep-copies.md)
-- [The moderation model expected a kick to lift a ban](model-lets-a-kick-lift-a-ban.md)
+- [The moderation model ignored repetitions of unsaved restrictions](model-ignores-repetitions.md)
