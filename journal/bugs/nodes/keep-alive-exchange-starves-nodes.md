@@ -21,4 +21,7 @@ A node of release 0.4 answers once on each connection, and so still costs a hand
 
 **Cost.** After a short cut, a kept stream can stall for the fetch's timeout of 2 s, where a new connection followed in 0.5 s.
 
+**What remains.** In a review, the same pause still failed in one of three runs. Both cores were saturated for about 10 s after the nodes resumed, the leader changed, and nine joins were late, the slowest with 14.2 s.
+No sender was muted. In the other two runs the slowest joins took 3.9 and 6.2 s. The probable cause is the first handshake of each pair of nodes; no profile was taken. There is no test, since the simulation has no real CPU costs.
+
 **Test.** `TestNodesWithoutALeaderReuseTheirConnections`, in which a node opened 156 connections before.

@@ -5,6 +5,8 @@ A model that wrote none of these changes read them, and ran real processes on si
 - [The repair of a restriction ended a later floor](../../bugs/moderation/repair-ends-a-later-floor.md).
 - [A second long pause hid live members from the devices](../../bugs/memberships/second-pause-hides-live-members.md).
 
+The starvation of 32 nodes on two cores [recurred in one of three runs](../../bugs/nodes/keep-alive-exchange-starves-nodes.md), and stays open.
+
 ## Runs without a violation
 
 | Run | What was checked |
