@@ -25,6 +25,7 @@
 | [cost-of-the-invariants](cost-of-the-invariants.md) | What the new invariants cost in the storms |
 | [server-cost](server-cost.md) | Shared ticks, fewer wake-ups, and what remains of `peak`'s CPU time and memory |
 | [runs-against-earlier-releases](runs-against-earlier-releases.md) | The storms, `one-server` and `late-media` beside earlier releases, and the join rate |
+| [runs-against-release-0.4](runs-against-release-0.4.md) | What this release's fixes cost in the storms and `one-server`, beside release 0.4 and the baseline |
 | [large-server-recovery](large-server-recovery.md) | Where the time goes when a large server returns, on separate machines |
 | [replay](replay.md) | A replay without reads on the event loop |
 | [resume-window](resume-window.md) | The phases of a slow restart, and a window for resumes from their cost |
