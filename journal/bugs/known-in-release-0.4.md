@@ -1,6 +1,6 @@
 # The bugs that were known in release 0.4
 
-A model collected these 111 from the manual, the package READMEs and the journal. 29 are fixed, 61 are open with an expected-failure test, 18 are open without one,
+A model collected these 111 from the manual, the package READMEs and the journal. 29 are fixed, 72 are open with an expected-failure test, 7 are open without one,
 one is traced, and 2 are [impossible to fix](../../docs/known-issues.md). A state links to the bug's file, its test, or its record. A bug that is partly fixed counts as open, unless it remains only beside release 0.4. Those without a test were not tried again.
 Later finds are in the [areas](../README.md#bugs), and the open ones in the [README](../../README.md#known-issues).
 
@@ -24,7 +24,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K16 | Held keys failed to decrypt in a large run | Open, no test | Not reproduced |
 | K17 | Rosters disagree beside a crash loop | [Fixed](memberships/renewals-omit-a-loading-room.md) | Seed 815041 |
 | K18 | A ghost after a lost lease and a slow load | [Fixed](../decisions/checking/seed-campaign.md#three-seeds-of-release-04) | Seed 810026 |
-| K19 | A leaver in the first roster after a heal | [Fixed](overload/outdated-additions.md) for a request that follows the heal. [Open](../../test/known-issues/leaver-listed-after-a-heal) for one that precedes it | |
+| K19 | A leaver in the first roster after a heal | [Open, with a test](../../test/known-issues/leaver-listed-after-a-heal) | [Fixed](overload/outdated-additions.md) for a request that follows the heal |
 | K20 | A paused write adds a leaver | [Open, with a test](../../test/known-issues/paused-write-adds-a-leaver) | SDKs of 0.2 are now refused |
 | K21 | A stale replica's answer releases a held addition | [Fixed](overload/outdated-additions.md) | |
 | K22 | A long grace period shows a member whose leave was lost | [Fixed](recovery/unproven-members.md) | |
@@ -109,7 +109,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K101 | A late retry hint after a burst | [Open, with a test](../../test/known-issues/late-retry-hint-after-a-burst) | |
 | K102 | A rising round trip gives `is_mirrored` false | [Fixed](recovery/receipt-gives-up-on-an-answering-mirror.md) | `TestReceiptWaitsForAMirrorThatKeepsAcknowledging` |
 | K103 | A first join among 15,000 past members takes 10 s | [Open, with a test](../../test/known-issues/first-join-fetches-past-members) | [Shortened](federation/first-join-after-many-members.md) |
-| K104 | A load balancer keeps requests on a hung node | [Open, with a test](../../test/known-issues/balancer-keeps-a-request-on-a-hung-node) | Fixed for requests over HTTP/2, which `load-balancer.test.ts` tests |
+| K104 | A load balancer keeps requests on a hung node | [Open, with a test](../../test/known-issues/balancer-keeps-a-request-on-a-hung-node) | And [one for a knock](../../test/known-issues/balancer-keeps-a-knock-on-a-hung-node). Fixed for other requests over HTTP/2, which `load-balancer.test.ts` tests |
 | K105 | A paused node delays an admission | [Fixed](sdks/paused-node-delays-an-admission.md) | `TestKnockerOnAPausedNodeLearnsOfItsAdmissionInTime`. Behind one URL it is part of K104 |
 | K106 | Reconnections that no fault explains | [Open, with a test](../../test/known-issues/cut-causes-reconnections) | [Partly traced](overload/unplanned-reconnections.md). The benchmark's report counts them by time, node and error |
 | K107 | Late keys on starved machines | [Open, no test](../decisions/failures/cpu-reserve.md) | Not traced |

@@ -87,3 +87,22 @@ After the heal of a revoked exclusion, `GetMembershipStates` on the other server
 
 **Guards of that fix.** Of 33 scripts on failovers, restarts and streams, 31 passed. The one on idle rooms after a restore ran out of my time, and has no verdict.
 A leader's disk loss under a packet limit, which its script calls marginal, **failed** beside eleven other scripts, with one frame that did not decrypt. Alone on one core it passed, as did db22dc23. It is [an open bug](../../../test/known-issues/node-loss-under-a-packet-limit).
+
+## After the changes to bursts, clocks and the defences against peers
+
+The 160 scripts other than the 14 on overload and failover ran once at da365e31, nine at a time on three cores. None showed a regression against c8c09931.
+
+| Scripts | Result |
+| --- | --- |
+| 149, with the one that installs Vue | Pass |
+| 7 | Stop at the unsaved answer, as before |
+| The rollback | Does not run with release 0.3. It passes with 0.4 in its place |
+| A first join among many past members, limit 10 s | **Failed** on the shared cores with 15.0 s. Alone it took 7.67 s, and 7.65 s at c8c09931 |
+| `rollcall join` among 40 senders | **Failed** on the shared cores: messages were about 3 s late, and some were never printed. Alone it passed, as did c8c09931 |
+| `known-K7` | Could not create its calls on the shared cores. It passed beside one other script |
+
+Of the 93 that passed at release 0.4, all but the one that installs Vue ran again at 1bfecea1, the last three of the table with at most two other scripts beside them. 89 passed, and two stopped at the unsaved answer.
+A leader's disk loss under a packet limit **failed** on the shared cores, with 75 frames that did not decrypt, 34 late members, 5 late joins and 2 muted senders. On a core of its own it passed, as did c8c09931. It stays [an open bug](../../../test/known-issues/node-loss-under-a-packet-limit).
+No failure was compared with c8c09931 on shared cores, so these runs cannot show a small loss of speed.
+
+In a fresh clone of cf0e68f2, `make build`, `rollcall demo`, `rollcall cluster` and `make test` succeeded, the last in 345 s on three cores. At bdc8c631, `make livekit-example` printed its links, which were not opened.
