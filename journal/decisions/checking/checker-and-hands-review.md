@@ -15,6 +15,22 @@ A model that wrote none of the changes read those from c8c09931 to ba2cfeb4 and 
 | Seed 8 has its full load delays and a waiver of 2 s (fc353493) | **Tightened.** The waiver also covered runs with loads of under 6 s, which had to pass before. It now needs a longer injected delay in that run. **Widened** by one rule, `departed_member_kept`: in 1 of 450 logged runs, the loading server also had a leave that its peer lacked at the same instant. One of 30 other runs failed, and its output was not kept. All 55 violating runs had such a load, which the earlier test never injected, and the 288 without one had no violation |
 | The README no longer said that a joiner behind a thin link can list a leaver (fc353493) | **Restored,** for a cut of the direct path. Two of twelve simulated runs still add one, and the real processes that showed it were not run again |
 
+### A second check of the waivers
+
+Another model repeated both seeds at 1bfecea1, and kept all output. **`departed_member_kept` in seed 8 is the [slow load](../../../test/known-issues/slow-load-delays-a-roster) (K97), and its waiver is right.**
+
+| Runs | Result |
+| --- | --- |
+| Seed 14, 200 | No failure. 13 had the waived `ghost`, at 99.6 s |
+| Seed 8, 200 | No failure. 14 had waived violations, at 38.1 s, and none had `departed_member_kept` |
+| Seed 8 with load delays forced in a temporary build, 646 | No failure. One had `departed_member_kept` |
+
+In that run, server 2 recorded a leave at 25.136 s and was killed 23 ms later. Its next run lasted 0.6 s. After the start at 28.1 s, its load was still running at 45.11 s and had ended by 45.4 s,
+and server 1 removed the member at 45.22 s. So the leave waited for the load. The violation came with `member_missing`, in the same call and at the same instant.
+
+The failure whose output was lost did not recur, and its cause stays unknown. The waiver's threshold of 6 s has a small margin: the shortest load seen with a violation had 6.4 s of injected delay,
+and 133 runs with loads forced near it, but of at most 6 s, had none.
+
 ## Changed and deleted tests
 
 | Test | Verdict |
