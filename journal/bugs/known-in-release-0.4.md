@@ -76,7 +76,7 @@ Later finds are in the [areas](../README.md#bugs), and the open ones in the [REA
 | K68 | A reboot waits for a dead mirror | [Open, with a test](../../test/known-issues/reboots-wait-for-a-dead-mirror) | The promises require that wait |
 | K69 | Exports fail without a read limit | [Open, with a test](../../test/known-issues/exit-without-a-read-limit) | |
 | K70 | A former server blocks an empty room | [Open, with a test](../../test/known-issues/former-server-blocks-an-empty-room) | |
-| K71 | Three of four `national` runs failed | [Open, no test](../decisions/speed/runs-on-many-machines.md) | Not run again |
+| K71 | Three of four `national` runs failed | [Open, no test](../decisions/speed/runs-on-many-machines.md) | [A further run failed](../decisions/checking/limits-on-separate-machines.md#further-questions) |
 | K72 | Repeated pauses keep a server unready for 35 s | [Open, with a test](../../test/known-issues/repeated-pauses-await-a-lost-peer) | It is the cost of waiting for a distant peer's leaves (P3). A regular test bounds it |
 | K73 | A failed graph page ends the process at its first load | [Fixed](recovery/failing-disk-ends-a-start.md) | |
 | K74 | A join took 44 s, and expired devices returned late | [Open, no test](nodes/nodes-leads.md) | Never reproduced |

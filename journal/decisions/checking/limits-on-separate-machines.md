@@ -25,7 +25,7 @@ The *halves* run is `peak` with the even servers cut off from the odd ones from 
 | 5, 8f68ab9c | `city-restarts`, 30108 | 3 | **1** missing key, 11 s after that restart. Not traced |
 | 6, e6a6a7b2 | `city-cut`, 30109 | 6 | **10,461** of `P3.member_missing`, 5 to 8 s after the heal |
 
-**Only the second question has the answer yes.**
+**On these builds, only the second question has the answer yes.**
 
 ## What failed
 
@@ -47,3 +47,21 @@ I took a run on two cores for proof that the budget left half of a limited link 
 
 4. Does the failure at the heal of `city-cut` recur on a new seed, and which packets does the slowed machine send then?
 5. Does `national` keep every promise with this release's fixes? It needs 114 machines.
+
+Seeds 40101 to 40109 led to [the burst rate](../failures/burst-limit.md#runs), whose entry has their results. These runs followed them:
+
+| Set, build | Scenario, seed | Lag, ms | Violations |
+| --- | --- | --- | --- |
+| That of 40109, c8c09931 | `city-restarts`, 40109 | 1 | 0. Half of the devices had resumed after 4.9 s, and the last after 8.1. The four followers retransmitted 9,400 segments a second, against 1,800 with the burst rate |
+| 7, da365e31 | `national`, 40110 | 27 | **At least 2,876,863.** The results of three load machines and one server machine were not fetched |
+| 8, 39fad782 | `city-cut`, 40111 | 2 | **53,050**: 40,689 missing members, 12,360 of P5 and one ghost. All but 11 came 5 to 16 s after the heal |
+| | `peak-faults`, 40112 | 2 | 0 |
+| 8, 1bfecea1 | `city-restarts`, 40113 | 2 | 0. Half had resumed after 4.2 s, and the last after 5.5 |
+| | `city-cut`, 40114 | 2 | 0. Half had rejoined after 7.8 s, and the last after 12.6 |
+| | Halves, 40115 | 2 | **33** of P5, 12 to 16 s after the cut, and none at the heal. The examples are devices of server 3. Its machine lost 31% of its CPU time and retransmitted 4,000 segments a second. They fit [a cut under a packet limit](../../../test/known-issues/cut-under-a-packet-limit), and are not traced |
+
+- **40110.** `national` does not hold. The machine of server 0's first leader lost half of its CPU time to its host, and had 7 to 11% idle. That server fell behind its peers in the burst of joins, 4 s before the scenario's fault,
+  and served no roster from 194 to 215 s. Most violations are missing keys in those seconds. Later, two more of its machines lost 53 and 70% of their time, and their devices redialled. So did those of a node of server 6, and server 51 shed joins for 30 s.
+  The run had 944 wrongful expiries, 3,661 silent members that were kept, 36 ghosts, 2,754 late replications and 125 incomplete joins, and no violation of P4 or P7. Nothing was traced further. Release 0.4 did not run on those machines, so a regression is not excluded.
+- **40111.** Over half of the hall's joins had waited for the cut-off server, and completed together at the heal. The examples are that hall's devices, on many servers. The five server machines that I read were at least 46% idle, and retransmitted almost nothing.
+  The five machines with the hall's devices were 1 to 10% idle. So I infer that the devices were slow, but did not prove it. The ghost came 5.7 s after its leave. The 11 violations at 286 to 288 s are not traced.

@@ -205,3 +205,8 @@ Two campaigns of all 41 schedules had five failures in their first 3,668 runs, f
 Multi-disk seed 14 has a `ghost` at 99.6 s in 19 of 222 runs, and had it in 2 of 36 at c8c09931, whose waiver did not cover it. A paused server resumes, and reads an old renewal of a peer that is down. So that peer counts as cut off
 only 4.5 s later, 0.7 s after its restart, and a stream that began before then gains its leaver. That is [an addition just after a heal](../../../test/known-issues/leaver-listed-after-a-heal), and `knownFailures` allows it in those seconds.
 Dating such a message by its writing would end this case, and was not tried.
+
+## All 41 schedules
+
+One seed of each costs 143 s of CPU time, so 1,000 seeds need 40 core-hours, which were not available. At c8c09931, 3 of 2,896 runs failed, with seeds from 4100000. At d1f7684e, 5 of 4,169 failed, with seeds from 4200000:
+the two above, Coincident 4200094 ([open](../../../test/known-issues/lost-ban-returns-a-member)), Moderation 4200072 (an error of the test's model), and Message 4200041 (`blocked_device_removed`, not read).
