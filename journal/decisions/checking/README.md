@@ -51,3 +51,4 @@
 | [sdk-queue-and-clock-review](sdk-queue-and-clock-review.md) | The SDKs' update queue, clock steps in Node and Chromium, key requests across a cut, and the burst rate on a healthy host |
 | [restrictions-and-pauses-review](restrictions-and-pauses-review.md) | Review of restrictions under wrong clocks, of pauses, lease fetches and the replay, and a town hall through an upgrade and a rollback |
 | [redemption-cache-review](redemption-cache-review.md) | Review of the redemption cache, skipped updates, the bound of a stall and the other late fixes |
+| [final-record-check](final-record-check.md) | P1 to P9 on the last build, from the records of real processes under faults |
